@@ -43,7 +43,8 @@ Nothing is written if such a value is missing, or if a later write has changed o
 Up to 500 keys or 512 KiB are reverted at once. A value above max_request_bytes cannot be put back, so undo
 stops at its key and names it. If a leader's clock has stepped, --since may select no single range of the log;
 undo then writes nothing and names an index for --from-index. To return the job of a claim that was deleted by
-mistake, undo the job's key at the index of the claim.
+mistake, undo the job's key at the index of the claim. A schedule counts as a write of its job's key, and is
+cancelled if its delay still runs; that needs the grants for peerlog-delayed/KEY.
 
 --dry-run prints one of these for each key:
 
@@ -54,9 +55,9 @@ mistake, undo the job's key at the index of the claim.
     live lease, or put back a job whose claim still lasts. It may be a lock or a claim, which only its owner
     can take or release. Nothing is written, unless --skip-changed leaves such keys out.
   - claim-unknown: the key did not exist, but is or may be a job. Its claim is outside your read prefixes, or
-    has ended and left the log, or holds a selected put; or the write comes from a node below protocol version
-    3, which records no claims. Nothing is written, unless --skip-changed leaves such keys out. The error
-    names the remedy.
+    has ended and left the log, or holds a selected put; or the write is a schedule, or comes from a node below
+    protocol version 3, which record no earlier claim. Nothing is written, unless --skip-changed leaves such
+    keys out. The error names the remedy.
   - cursor: a consumer has saved its position in the key. It is skipped unless you name that key alone.
   - cursor-unknown: a client or leader of version 2 has put a number that may be such a position. Nothing is
     written, unless --skip-changed leaves such keys out or --no-old-cursors reverts them.
@@ -94,6 +95,7 @@ earlier values in memory.`,
 		if selection.Keys, err = keyFlags.getRange(arguments[0]); err != nil {
 			return err
 		}
+		selection.HolderKeys = getHolderKeys(keyFlags, arguments[0])
 		if in.hasFlag("index") {
 			selection.FirstIndex, selection.LastIndex = options.index, options.index
 		}
@@ -116,6 +118,19 @@ earlier values in memory.`,
 		}
 		return runUndo(ctx, in, options)
 	})
+}
+
+// getHolderKeys returns the keys that hold the selected ones while they are delayed jobs.
+func getHolderKeys(keyFlags *rangeFlags, key string) protocol.KeyRange {
+	holder := []byte(protocol.DelayedJobPrefix + key)
+	switch {
+	case keyFlags.isPrefix:
+		return protocol.NewPrefixRange(holder)
+	case keyFlags.isSingleKey():
+		return protocol.KeyRange{Key: holder}
+	default:
+		return protocol.KeyRange{Key: holder, End: []byte(protocol.DelayedJobPrefix + keyFlags.end)}
+	}
 }
 
 // getReadablePrefixes returns the read grants of the member that in uses.
@@ -146,6 +161,10 @@ func runUndo(ctx context.Context, in *invocation, options *undoOptions) error {
 	}
 	if err != nil {
 		return &exitError{exitNotApplied, err}
+	}
+	if plan.HasUnreadableDelays {
+		in.command.PrintErrf("peerlog: this member or its node cannot read %s, so a scheduled job may stay\n",
+			options.selection.HolderKeys)
 	}
 	steps := plan.ListSteps()
 	for _, step := range steps {
@@ -248,7 +267,7 @@ func newLeaseBoundError(step *undo.Step) error {
 	}
 	remedy := "which only its owner can take or release"
 	switch {
-	case step.Earlier == nil || step.Earlier.Lease == 0:
+	case !step.IsCancelledDelay && (step.Earlier == nil || step.Earlier.Lease == 0):
 	case strings.HasPrefix(step.Key, protocol.DelayedJobPrefix):
 		remedy += "; to return a cancelled job, schedule it again"
 	default:
@@ -271,6 +290,13 @@ func newUnknownClaimError(step *undo.Step) error {
 	case undo.ClaimNotFound:
 		return fmt.Errorf("key %q is a job whose claim has left the log or is outside your read prefixes; run undo as a "+
 			"member that may read every key, put the job again, or use del if it is complete; %s", step.Key, advice)
+	case undo.ClaimMayPrecedeSchedule:
+		return fmt.Errorf("the schedule at log index %d may have replaced a claimed job, because the earlier log has a "+
+			"claim of its key or is incomplete; use del on key %q, and put the claimed job again if there was one; %s",
+			step.ClaimIndex, step.Key, advice)
+	case undo.ClaimOrDelayUnreadable:
+		return fmt.Errorf("the job %q has entered its queue at log index %d from a claim or a schedule that you or your "+
+			"node cannot read; run undo as a member that may read every key; %s", step.Key, step.ClaimIndex, advice)
 	default:
 		return fmt.Errorf("key %q may be a claimed job, because log index %d comes from a node below protocol version 3; "+
 			"put the job again, or use del if the key is no job; %s", step.Key, step.ClaimIndex, advice)

@@ -28,6 +28,10 @@ const (
 	// ClaimReplacedLiveClaim means that an ended claim of a selected put has replaced a live claim as the key's latest.
 	// No write lets the job of that live claim return.
 	ClaimReplacedLiveClaim
+	// ClaimMayPrecedeSchedule means that a selected schedule may have replaced a claimed job, which it does not record.
+	ClaimMayPrecedeSchedule
+	// ClaimOrDelayUnreadable means that the cluster has put the job from a key that the caller cannot read.
+	ClaimOrDelayUnreadable
 )
 
 // claimResolver completes the steps of the keys that did not exist before the selection.
@@ -116,26 +120,43 @@ func (r *claimResolver) markPossibleJobs(ctx context.Context, steps []*Step) err
 	if len(steps) == 0 {
 		return nil
 	}
-	stepsByKey := map[string]*Step{}
+	// A job with a holder can have a step for each of the two keys.
+	stepsByJobKey := map[string][]*Step{}
+	endIndex := r.firstIndex - 1
 	for _, step := range steps {
-		stepsByKey[step.Key] = step
+		jobKey := step.Key
+		if step.delay != nil {
+			jobKey = step.delay.getJobKey()
+			endIndex = max(endIndex, step.delay.first.ModIndex-1) // the claim of another writer may be in the selection
+		}
+		stepsByJobKey[jobKey] = append(stepsByJobKey[jobKey], step)
 	}
-	options := []client.WatchOption{client.FromIndex(1), client.ThroughIndex(r.firstIndex - 1)}
-	for event, err := range r.client.Watch(ctx, r.selection.Keys, options...) {
+	options := []client.WatchOption{client.FromIndex(1), client.ThroughIndex(endIndex)}
+	for event, err := range readLog(ctx, r.client, r.selection.Keys, options...) {
 		if errors.Is(err, client.ErrCompacted) {
-			for _, step := range steps {
-				step.setClaimProblem(ClaimUnrecorded, step.firstIndex)
-			}
+			markUnrecordedClaims(steps, 0)
 			return nil
 		}
 		if err != nil {
 			return err
 		}
-		if step := stepsByKey[event.Key]; step != nil && mayBeDequeue(&event) {
-			step.setClaimProblem(ClaimUnrecorded, step.firstIndex)
+		if mayBeDequeue(&event) {
+			markUnrecordedClaims(stepsByJobKey[event.Key], event.ModIndex)
 		}
 	}
 	return nil
+}
+
+// markUnrecordedClaims marks each of steps whose first change follows a possible claim at dequeueIndex.
+func markUnrecordedClaims(steps []*Step, dequeueIndex uint64) {
+	for _, step := range steps {
+		switch {
+		case step.delay != nil && dequeueIndex < step.delay.first.ModIndex:
+			step.setClaimProblem(ClaimMayPrecedeSchedule, step.delay.first.ModIndex)
+		case step.delay == nil && dequeueIndex < step.firstIndex:
+			step.setClaimProblem(ClaimUnrecorded, step.firstIndex)
+		}
+	}
 }
 
 // mayBeDequeue reports whether event is the delete of a job's key by a claim, or has no purpose that rules it out.
@@ -223,7 +244,7 @@ func (r *claimResolver) readClaim(ctx context.Context, logIndex uint64) (*client
 // findClaimEnd returns the delete of claim, or nil if claim is live at currentIndex.
 func (r *claimResolver) findClaimEnd(ctx context.Context, claim *client.KeyValue) (*client.Event, error) {
 	options := []client.WatchOption{client.FromIndex(claim.CreateIndex), client.ThroughIndex(r.currentIndex)}
-	for event, err := range r.client.Watch(ctx, client.Key(claim.Key), options...) {
+	for event, err := range readLog(ctx, r.client, client.Key(claim.Key), options...) {
 		if err != nil {
 			return nil, err
 		}

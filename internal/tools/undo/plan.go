@@ -11,11 +11,14 @@ import (
 	"time"
 
 	"github.com/delvane/peerlog/client"
+	"github.com/delvane/peerlog/internal/format/protocol"
 )
 
 // Selection names the puts and deletes to revert. Appended events cannot be reverted.
 type Selection struct {
 	Keys client.Range
+	// HolderKeys is Keys under protocol.DelayedJobPrefix. If it is zero, no job counts as scheduled.
+	HolderKeys protocol.KeyRange
 	// The changes start at FirstIndex, or else at Since. They end with LastIndex, or if that is 0 with the newest.
 	FirstIndex, LastIndex uint64
 	Since                 time.Time
@@ -43,6 +46,8 @@ type Step struct {
 	IsLeaseBound bool
 	// IsJobClaimed means that a live claim holds the job in Earlier. It implies IsLeaseBound.
 	IsJobClaimed bool
+	// IsCancelledDelay means that the key has held a delayed job until a member deleted it. It implies IsLeaseBound.
+	IsCancelledDelay bool
 	// IsCursor means that a consumer has saved its position in the key. It would repeat its effects from an earlier one.
 	IsCursor bool
 	// MayBeCursor means that a consumer or a leader of protocol version 2 may have done so, which record no purpose.
@@ -57,8 +62,11 @@ type Step struct {
 	// hasOtherPut means that the latest change by another writer is a put, and hasReplacedOtherPut that a selected change
 	// has followed such a put.
 	hasOtherPut, hasReplacedOtherPut bool
-	// isReturned means that the first selected change is the put of a job at the end of its claim or delay.
+	// isReturned means that the first selected change is the put of a job at the end of its claim, or of a delay
+	// with no selected change.
 	isReturned bool
+	// delay is set if the first selected change of the job is one of its holder.
+	delay *delay
 	// wasExpired means that the first delete was the cluster's, so a claim has returned its job.
 	wasExpired bool
 	// modIndex and lease are the key's after the last selected change. Both are 0 after a delete.
@@ -91,6 +99,10 @@ type Plan struct {
 	FirstIndex, LastIndex uint64
 	// SearchedIndex is where the search of the log has ended. No unresolved key changed from there until its step.
 	SearchedIndex uint64
+	// HasUnreadableDelays means that the caller or its node cannot read all of Selection.HolderKeys.
+	HasUnreadableDelays bool
+
+	delays delayTable
 }
 
 // NewPlan reads the log, and changes nothing.
@@ -102,7 +114,7 @@ func NewPlan(ctx context.Context, c *client.Client, selection Selection) (*Plan,
 	if index := max(selection.FirstIndex, selection.LastIndex); index > currentIndex {
 		return nil, fmt.Errorf("%w: %d is above the current index %d", client.ErrFutureIndex, index, currentIndex)
 	}
-	p := &Plan{steps: map[string]*Step{}}
+	p := &Plan{steps: map[string]*Step{}, delays: delayTable{}}
 	if err := p.readChanges(ctx, c, selection, currentIndex); err != nil {
 		return nil, err
 	}
@@ -116,8 +128,14 @@ func NewPlan(ctx context.Context, c *client.Client, selection Selection) (*Plan,
 		lastIndex:    p.LastIndex,
 		currentIndex: currentIndex,
 	}
-	if err := claims.resolveDelayedJobs(ctx, p.ListSteps()); err != nil {
+	p.addHolderSteps()
+	if err := claims.resolveDelays(ctx, p.ListSteps()); err != nil {
 		return nil, err
+	}
+	if p.HasUnreadableDelays {
+		if err := claims.markPossibleDelays(ctx, p.ListSteps()); err != nil {
+			return nil, err
+		}
 	}
 	createdSteps := slices.DeleteFunc(p.ListSteps(), func(step *Step) bool { return !isCreated(step) })
 	if err := claims.resolveSteps(ctx, createdSteps); err != nil {
@@ -128,9 +146,9 @@ func NewPlan(ctx context.Context, c *client.Client, selection Selection) (*Plan,
 	}
 	maps.DeleteFunc(p.steps, func(_ string, step *Step) bool {
 		if step.Earlier != nil {
-			return step.Earlier.ModIndex == step.modIndex // a job that has only returned
+			return step.Earlier.ModIndex == step.modIndex && step.ClaimProblem == NoClaimProblem // a job that has only returned
 		}
-		mayHaveJob := step.liveClaim != nil || step.ClaimProblem != NoClaimProblem
+		mayHaveJob := step.liveClaim != nil || step.ClaimProblem != NoClaimProblem || step.IsCancelledDelay
 		return !step.IsUnresolved && step.modIndex == 0 && !mayHaveJob && !step.hasReplacedOtherPut // created and deleted
 	})
 	for _, step := range p.steps {
@@ -147,28 +165,53 @@ func (p *Plan) ListSteps() (steps []*Step) {
 	return steps
 }
 
-func (p *Plan) readChanges(ctx context.Context, c *client.Client, selection Selection, currentIndex uint64) error {
-	startIndex := selection.FirstIndex
-	if startIndex == 0 {
-		events := c.Watch(ctx, selection.Keys, client.Since(selection.Since), client.ThroughIndex(currentIndex))
-		for event, err := range events {
+// findFirstIndex returns the first selected log index, or 0.
+func findFirstIndex(
+	ctx context.Context, c *client.Client, selection Selection, holderRanges []client.Range, currentIndex uint64,
+) (firstIndex uint64, err error) {
+	if selection.FirstIndex != 0 {
+		return selection.FirstIndex, nil
+	}
+	for _, keys := range append([]client.Range{selection.Keys}, holderRanges...) {
+		endIndex := cmp.Or(firstIndex, currentIndex)
+		for event, err := range readLog(ctx, c, keys, client.Since(selection.Since), client.ThroughIndex(endIndex)) {
 			if err != nil {
-				return err
+				return 0, err
 			}
-			startIndex = event.ModIndex
+			firstIndex = event.ModIndex
 			break
 		}
 	}
+	return firstIndex, nil
+}
+
+func (p *Plan) readChanges(ctx context.Context, c *client.Client, selection Selection, currentIndex uint64) error {
+	holderRanges, isComplete := selection.listHolderRanges()
+	p.HasUnreadableDelays = !isComplete
+	holderRanges = slices.DeleteFunc(holderRanges, func(holders client.Range) bool {
+		isHeld := isHeldByNode(ctx, c, holders, currentIndex)
+		p.HasUnreadableDelays = p.HasUnreadableDelays || !isHeld
+		return !isHeld
+	})
+	startIndex, err := findFirstIndex(ctx, c, selection, holderRanges, currentIndex)
 	if startIndex == 0 {
-		return nil
+		return err
 	}
 	p.FirstIndex, p.LastIndex = startIndex, cmp.Or(selection.LastIndex, currentIndex)
+	for _, holders := range holderRanges {
+		if err := p.readDelays(ctx, c, holders, selection.Writer, currentIndex); err != nil {
+			return err
+		}
+	}
 	options := []client.WatchOption{client.FromIndex(startIndex), client.ThroughIndex(currentIndex), client.WithPrevious()}
 	times := timeChecker{since: selection.Since, now: selection.Now}
 	writers := writerFilter{plan: p, writer: selection.Writer, supersededKeys: map[string]bool{}}
-	for event, err := range c.Watch(ctx, selection.Keys, options...) {
+	for event, err := range readLog(ctx, c, selection.Keys, options...) {
 		if err != nil {
 			return err
+		}
+		if p.addArrival(&event) {
+			continue
 		}
 		if err := writers.addChange(&event); err != nil {
 			return err
@@ -189,7 +232,7 @@ func (p *Plan) addChange(event *client.Event) {
 		return
 	}
 	if step == nil && event.Type == client.EventPut && event.Writer == client.ClusterWriter {
-		// A job that has returned from a claim existed before the selection. resolveDelayedJobs corrects that for a delay.
+		// A job that has returned from a claim or from an earlier delay existed before the selection.
 		p.steps[event.Key] = &Step{
 			Key: event.Key, Earlier: cloneKeyValue(&event.KeyValue), isReturned: true,
 			firstIndex: event.ModIndex, modIndex: event.ModIndex,
@@ -292,7 +335,7 @@ func (p *Plan) findLastPuts(
 	ctx context.Context, c *client.Client, keys client.Range, startIndex, endIndex uint64,
 ) (map[string]*client.KeyValue, error) {
 	puts := map[string]*client.KeyValue{}
-	for event, err := range c.Watch(ctx, keys, client.FromIndex(startIndex), client.ThroughIndex(endIndex)) {
+	for event, err := range readLog(ctx, c, keys, client.FromIndex(startIndex), client.ThroughIndex(endIndex)) {
 		if err != nil {
 			return nil, err
 		}
@@ -329,7 +372,7 @@ func (p *Plan) CheckLeases(ctx context.Context, c *client.Client) error {
 	isLost := map[client.LeaseID]bool{0: false}
 	for _, step := range p.steps {
 		if step.Earlier == nil {
-			step.IsLeaseBound = step.lease != 0 && !step.IsUnresolved
+			step.IsLeaseBound = step.lease != 0 && !step.IsUnresolved || step.IsCancelledDelay
 			continue
 		}
 		lease := step.Earlier.Lease
