@@ -555,7 +555,9 @@ An entry describes the code of its time, and names any later entry that has repl
 
 ### Backup, restore and undo
 
+- [The archive's reader and `undo` stopped at a succession that had lost no write](bug-archive-and-undo-stop-at-lossless-jump.md)
 - [One archive took the backups of two successors](bug-archive-mixes-two-successors.md)
+- [`archive --node` retried for ever on a follower without the oldest entries](bug-archiver-stuck-on-follower.md)
 - [The archiver wrote below an absent mount](bug-archiver-writes-below-absent-mount.md)
 - [A backup during the repair of the longest log omitted events](bug-backup-during-repair.md)
 - [A backup during a salvage omitted events](bug-backup-during-salvage.md)
@@ -628,6 +630,7 @@ An entry describes the code of its time, and names any later entry that has repl
 - [`undo` lost a claimed job, and reported success](bug-undo-loses-claimed-job.md)
 - [`undo --node LEAF` missed a claim, and lost its job](bug-undo-on-leaf-misses-claim.md)
 - [`undo --node` on a new follower lost a job](bug-undo-on-new-follower.md)
+- [`undo` silently kept a scheduled job](bug-undo-overlooks-schedules.md)
 - [`undo` exited with 5 after a correct revert](bug-undo-recheck-needs-every-key.md)
 - [`undo` recreated locks and claims without their meaning](bug-undo-recreates-locks.md)
 - [`undo` revived a cancelled job](bug-undo-revives-cancelled-job.md)

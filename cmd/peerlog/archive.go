@@ -34,8 +34,8 @@ func newArchiveCommand() *cobra.Command {
 		Short: "Copy the log to a directory or an S3 bucket, until interrupted",
 		Long: `Copy the log to a directory or an S3 bucket, until interrupted.
 
-It continues where the archive ends. An s3:// URL needs the environment variables
-AWS_ENDPOINT_URL, AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY.`,
+It continues where the archive ends, and catches up from a voter if --node lacks older entries.
+An s3:// URL needs the environment variables AWS_ENDPOINT_URL, AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY.`,
 		Example: `  peerlog archive register records --member archiver
   peerlog archive --to s3://records/fleet --name records
   peerlog archive --to file:///srv/invoices --prefix invoice/ --once`,
@@ -168,11 +168,19 @@ func (s *archiveSources) listSources(ctx context.Context) (sources []archive.Sou
 		return nil, fmt.Errorf("read the member list: %w", err)
 	}
 	nodes, err := selectBackupSources(s.members, s.nodeName)
+	sources = s.newSources(nodes)
+	if s.nodeName != "" && err == nil {
+		sources[0].GapSources = s.newSources(listFullVoters(s.members))
+	}
+	return sources, err
+}
+
+func (s *archiveSources) newSources(nodes []*membership.Member) (sources []archive.Source) {
 	for _, member := range nodes {
 		followLog := func(ctx context.Context, request backup.LogRequest, receiver backup.LogReceiver) error {
 			return backup.FollowLog(ctx, s.keyed, member.Key, request, receiver)
 		}
 		sources = append(sources, archive.Source{Name: member.Name, FollowLog: followLog})
 	}
-	return sources, err
+	return sources
 }

@@ -31,6 +31,8 @@ const (
 type Source struct {
 	Name      string
 	FollowLog func(context.Context, backup.LogRequest, backup.LogReceiver) error
+	// GapSources send the entries that this node lacks.
+	GapSources []Source
 }
 
 // Config configures Run.
@@ -208,7 +210,7 @@ func (w *archiver) receive(ctx context.Context, receiver *collector) error {
 		receiver.hasProgress = false
 		isDenied := false
 		for _, source := range sources {
-			err := source.FollowLog(ctx, receiver.getRequest(), receiver)
+			err := followSource(ctx, source, receiver)
 			if errors.Is(err, errCurrent) || errors.Is(err, backup.ErrOtherHistory) || ctx.Err() != nil {
 				return err
 			}

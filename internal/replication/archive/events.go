@@ -9,6 +9,7 @@ import (
 
 	"github.com/delvane/peerlog/internal/format/protocol"
 	"github.com/delvane/peerlog/internal/format/record"
+	"github.com/delvane/peerlog/internal/storage/store"
 )
 
 var errEventsOnly = errors.New("they are from before a restore, which keeps only the appended events")
@@ -126,7 +127,7 @@ func (s *eventScan) addStep(next *step) error {
 	if next.batch.LastLogIndex == next.batch.BaseLogIndex || !s.isAtStart(next.after) {
 		return nil
 	}
-	if next.IsEventsOnly && !s.request.OmitPuts {
+	if next.IsEventsOnly && !s.request.OmitPuts && !store.IsLosslessJump(next.batch) {
 		if s.hasStarted {
 			return fmt.Errorf("the archive lacks the puts and deletes through log index %d: %w",
 				next.after.logIndex, errEventsOnly)

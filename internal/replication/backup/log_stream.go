@@ -75,7 +75,8 @@ type LogReceiver interface {
 	MarkCurrent() error
 }
 
-// FollowLog passes the log of node to receiver, and returns only with an error.
+// FollowLog passes the log of node to receiver, and returns only with an error. If the node lacks entries that have
+// not expired, that error has protocol.CodeCompacted.
 func FollowLog(
 	ctx context.Context, t *transport.Transport, node identity.Key, request LogRequest, receiver LogReceiver,
 ) error {
@@ -203,7 +204,8 @@ func (s *logSender) sendNextEntries(ctx context.Context, appliedIndex, foundingI
 	if first > s.sentIndex+1 {
 		// Above the floor, a majority of the voters has the entries.
 		if policy, _ := s.state.GetRetentionPolicy(); first-1 > policy.Floor.RaftIndex {
-			return fmt.Errorf("it lacks the entries %d to %d, which have not all expired", s.sentIndex+1, first-1)
+			return protocol.Errorf(protocol.CodeCompacted,
+				"it lacks the entries %d to %d, which have not all expired", s.sentIndex+1, first-1)
 		}
 		s.sentIndex = first - 1
 		return nil
@@ -223,6 +225,11 @@ func (s *logSender) sendNextEntries(ctx context.Context, appliedIndex, foundingI
 		s.sentIndex = through
 		return nil
 	}
+	// The filter would drop the mark of a lossless jump, which is the last entry of its range and has no key of a member.
+	endsWithJump := isEventsOnly && isLosslessJump(entries[len(entries)-1])
+	if endsWithJump && len(entries) > 1 {
+		entries, endsWithJump = entries[:len(entries)-1], false
+	}
 	s.sentIndex = entries[len(entries)-1].Index
 	send := func(entries ...wal.Entry) error {
 		for _, entry := range entries {
@@ -233,7 +240,7 @@ func (s *logSender) sendNextEntries(ctx context.Context, appliedIndex, foundingI
 		}
 		return nil
 	}
-	if len(s.request.Prefixes) == 0 {
+	if len(s.request.Prefixes) == 0 || endsWithJump {
 		return send(entries...)
 	}
 	export := eventExport{
@@ -247,6 +254,11 @@ func (s *logSender) sendNextEntries(ctx context.Context, appliedIndex, foundingI
 	err = export.flush()
 	s.filter = export.filter // it has grown its size limit
 	return err
+}
+
+func isLosslessJump(entry wal.Entry) bool {
+	batch, _, err := record.DecodeMetadata(entry.Data)
+	return err == nil && store.IsLosslessJump(batch)
 }
 
 // checkCopyGrant fails unless peer may copy the log of prefixes, or with no prefixes the whole log and state.

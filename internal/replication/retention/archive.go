@@ -42,6 +42,10 @@ type ArchiveStatus struct {
 // measureArchives reads the disk.
 func measureArchives(local *store.Store) (archives []ArchiveStatus, err error) {
 	holds, err := store.ReadArchiveHolds(local.Get)
+	if len(holds) == 0 || err != nil {
+		return nil, err
+	}
+	jumps, err := local.ListJumps()
 	if err != nil {
 		return nil, err
 	}
@@ -51,10 +55,15 @@ func measureArchives(local *store.Store) (archives []ArchiveStatus, err error) {
 		if err != nil {
 			return nil, err
 		}
+		copiedIndex := max(held.LogIndex, policy.Floor.LogIndex)
+		lag := local.Position().LogIndex - copiedIndex
+		for _, jump := range jumps {
+			lag -= jump.CountAfter(copiedIndex)
+		}
 		archive := ArchiveStatus{
 			Name:        hold.Name,
 			MemberName:  hold.MemberName,
-			Lag:         local.Position().LogIndex - max(held.LogIndex, policy.Floor.LogIndex),
+			Lag:         lag,
 			LagBytes:    local.EstimateHeldBytes(hold),
 			IsOvertaken: hold.RaftIndex < policy.Floor.RaftIndex,
 		}

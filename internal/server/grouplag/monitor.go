@@ -84,11 +84,18 @@ func (m *Monitor) Measure() error {
 	if err != nil {
 		return err
 	}
+	jumps, err := m.store.ListJumps()
+	if err != nil {
+		return err
+	}
 	for _, group := range groups {
 		if group.cursorCount < group.PartitionCount { // a partition that has not started may need the whole log
 			group.nextIndex = min(group.nextIndex, oldestIndex)
 		}
 		group.Lag = logIndex + 1 - min(group.nextIndex, logIndex+1)
+		for _, jump := range jumps {
+			group.Lag -= jump.CountAfter(max(group.nextIndex, 1) - 1)
+		}
 	}
 	slices.SortStableFunc(groups, func(a, b *groupKeys) int { return cmp.Compare(b.Lag, a.Lag) })
 	var statuses []Status

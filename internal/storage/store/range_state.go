@@ -22,21 +22,68 @@ func NewLosslessJump(base Position, span record.Span) *record.Batch {
 	return batch
 }
 
+// IsLosslessJump reports whether batch, which is of an events-only entry, comes from NewLosslessJump.
+func IsLosslessJump(batch *record.Batch) bool {
+	return slices.ContainsFunc(batch.Changes, func(change record.Change) bool {
+		return change.Kind == record.KindSystemPut && bytes.Equal(change.Key, losslessJumpKey)
+	})
+}
+
+// Jump is the log indexes in (BaseIndex, LastIndex], which a restore or a succession has skipped.
+type Jump struct{ BaseIndex, LastIndex uint64 }
+
+// CountAfter returns how many of the skipped log indexes follow logIndex.
+func (j Jump) CountAfter(logIndex uint64) uint64 {
+	return j.LastIndex - min(max(j.BaseIndex, logIndex), j.LastIndex)
+}
+
+// ListJumps returns the jumps within the log, each of which is at the end of an events-only range.
+func (s *historyManager) ListJumps() (jumps []Jump, err error) {
+	err = s.inspectRanges(func(ranges []wal.Range, _ Position) error {
+		jumps = nil
+		for index := 1; index < len(ranges); index++ {
+			before, after := ranges[index-1], ranges[index]
+			if !before.IsEventsOnly || before.ThroughIndex != after.AfterIndex {
+				continue
+			}
+			last, hasLast, err := s.findBatch(before.ThroughIndex, before.ThroughIndex)
+			if err != nil {
+				return err
+			}
+			first, hasFirst, err := s.findBatch(after.AfterIndex+1, after.ThroughIndex)
+			if err != nil {
+				return err
+			}
+			if !hasLast || !hasFirst {
+				continue
+			}
+			jump := Jump{BaseIndex: last.LastLogIndex, LastIndex: first.BaseLogIndex}
+			if _, isLossless := s.readLosslessJump(last.raftIndex); isLossless {
+				jump.BaseIndex = last.BaseLogIndex
+			}
+			jumps = append(jumps, jump)
+		}
+		return nil
+	})
+	return jumps, err
+}
+
 // FindLosslessJump returns the end of the entry of NewLosslessJump that has logIndex, if the node holds one.
 func (s *historyManager) FindLosslessJump(logIndex uint64) (end HistoryBound, isFound bool) {
 	raftIndex, err := s.FindEventRaftIndex(logIndex)
 	if err != nil {
 		return HistoryBound{}, false
 	}
+	return s.readLosslessJump(raftIndex)
+}
+
+func (s *historyManager) readLosslessJump(raftIndex uint64) (end HistoryBound, isFound bool) {
 	entries, isEventsOnly, err := s.ReadHistory(raftIndex, raftIndex, 1)
 	if err != nil || !isEventsOnly || len(entries) == 0 {
 		return HistoryBound{}, false
 	}
 	batch, _, err := record.DecodeMetadata(entries[0].Data)
-	isMark := func(change record.Change) bool {
-		return change.Kind == record.KindSystemPut && bytes.Equal(change.Key, losslessJumpKey)
-	}
-	if err != nil || !slices.ContainsFunc(batch.Changes, isMark) {
+	if err != nil || !IsLosslessJump(batch) {
 		return HistoryBound{}, false
 	}
 	return HistoryBound{RaftIndex: raftIndex, Term: entries[0].Term, LogIndex: batch.LastLogIndex}, true
