@@ -393,6 +393,7 @@ An entry describes the code of its time, and names any later entry that has repl
 - [A cancelled etcd lock call joined the queue again after a partition](bug-cancelled-lock-rejoins.md)
 - [A claim reported "not applied" after it had moved dead letters](bug-claim-not-applied-after-dead-letters.md)
 - [A claimed key on another lease lost its job](bug-claim-on-another-lease.md)
+- [A job with a TTL became permanent once it was claimed](bug-claimed-job-loses-ttl.md)
 - [`/v1/complete` keeps the lease of each finished job](bug-completed-job-keeps-lease.md)
 - [A new dead letter destroyed an earlier one that was claimed or delayed](bug-dead-letter-replaces-held-one.md)
 - [One delayed job made `recover` refuse every lock and claim for the whole delay](bug-delay-lengthens-embargo.md)

@@ -49,7 +49,9 @@ func (lt *leaseTable) endWithoutJobs(holder *lease, keys [][]byte) error {
 		}
 		if !isJob {
 			lt.logIndex = logIndex
-			lt.deleteAttachedKey(holder.id, key)
+			if err := lt.deleteAttachedKey(holder.id, key); err != nil {
+				return err
+			}
 			holder.attachedBytes -= getRevocationBytes(key)
 		}
 	}
@@ -57,9 +59,10 @@ func (lt *leaseTable) endWithoutJobs(holder *lease, keys [][]byte) error {
 	return lt.setLeaseOwner(holder, endedOwner)
 }
 
-func (lt *leaseTable) deleteAttachedKey(id int64, key []byte) {
+func (lt *leaseTable) deleteAttachedKey(id int64, key []byte) error {
 	lt.addChange(record.KindDelete, record.KeyValue{Key: key, ModIndex: lt.logIndex})
 	lt.deleteSystem(makeAttachmentKey(id, key))
+	return lt.claims.forgetAttemptsOfKey(key)
 }
 
 // isWaitingForSpace reports whether all that is left of the due lease id is a return of jobs that lacks space.

@@ -152,7 +152,7 @@ func (c *claimTable) findClaimedJob(id int64, claimedKey []byte) (jobKey []byte,
 	if !isFound {
 		return nil, latest, err
 	}
-	jobKey = wire.NewDecoder(stored.Value).ReadBytes()
+	jobKey = readClaimRecord(wire.NewDecoder(stored.Value)).Key
 	if latest, err = c.loadLatestClaim(jobKey); string(latest.recordKey) != string(stored.Key) {
 		return nil, latestClaim{}, err
 	}

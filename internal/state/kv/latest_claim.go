@@ -89,15 +89,20 @@ func (c *claimTable) loadLatestClaim(jobKey []byte) (latestClaim, error) {
 
 // forgetAttempts precedes a put or delete of previous. If that is a returned job, the key's next job is a new one.
 func (c *claimTable) forgetAttempts(previous *record.KeyValue) error {
-	if previous.Version != 1 || previous.Lease != 0 { // as returnJobs has put it
+	// returnJobs puts version 1, and a restore raises that of a leased key.
+	if previous.Version != 1 && previous.Lease == 0 {
 		return nil
 	}
+	return c.forgetAttemptsOfKey(previous.Key)
+}
+
+func (c *claimTable) forgetAttemptsOfKey(key []byte) error {
 	// The limits on changes bound these lookups, so they must not use up the transaction's budget for reads.
 	resumeBudget := c.overlay.work.suspendBudget()
-	latest, err := c.loadLatestClaim(previous.Key)
+	latest, err := c.loadLatestClaim(key)
 	resumeBudget()
 	if latest.isReturned() {
-		c.deleteSystem(makeLatestClaimKey(previous.Key))
+		c.deleteSystem(makeLatestClaimKey(key))
 	}
 	return err
 }

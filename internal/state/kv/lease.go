@@ -77,6 +77,8 @@ type leaseTable struct {
 	// backlog is nil unless the last call of Expire has left due keys.
 	backlog   *expiryBacklog
 	postponed postponedExpiries
+	// endingIDs are the leases that a restore ends at one log index.
+	endingIDs []int64
 }
 
 func (lt *leaseTable) putLease(l *lease) {
@@ -183,7 +185,9 @@ func (lt *leaseTable) revokeLease(id int64, access *Access) error {
 		}
 	}
 	for _, key := range keys {
-		lt.deleteAttachedKey(id, key)
+		if err := lt.deleteAttachedKey(id, key); err != nil {
+			return err
+		}
 	}
 	lt.deleteSystem(makeLeaseKey(id))
 	lt.cancelExpiry(makeLeaseKey(id), revoked.deadline)

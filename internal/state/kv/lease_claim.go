@@ -28,8 +28,12 @@ func makeLatestClaimKey(jobKey []byte) []byte { return makeClaimKey(0, jobKey) }
 
 // getReturnBytes returns what the return of the job in the claim record value adds to a revocation of key.
 func getReturnBytes(key, value []byte) uint64 {
-	jobKey := wire.NewDecoder(value).ReadBytes()
-	return uint64(len(value) + len(key) + len(jobKey) + 2*taggedKeyBytes + 3*keyValueOverhead)
+	job := readClaimRecord(wire.NewDecoder(value))
+	byteCount := len(value) + len(key) + len(job.Key) + 2*taggedKeyBytes + 3*keyValueOverhead
+	if job.Lease != 0 { // its attachment and its lease
+		byteCount += len(job.Key) + taggedKeyBytes + maxLeaseRecordBytes + 2*keyValueOverhead
+	}
+	return uint64(byteCount)
 }
 
 // validateClaim takes a KindClaim or a KindMoveDeadJobs.
@@ -104,6 +108,9 @@ func (t *txnExecution) claim(request *protocol.Request, id int64) (*protocol.Res
 		return nil, err
 	}
 	if err := t.evaluator.leases.recordLockTTLs(id); err != nil {
+		return nil, err
+	}
+	if job.Lease, err = t.evaluator.claims.getLeaseToKeep(&job); err != nil {
 		return nil, err
 	}
 	claimed := protocol.KeyRange{Key: claimedKey}
@@ -193,7 +200,7 @@ type claimTable struct {
 
 // recordClaim makes claimedKey the latest claim of job, with the other fields of latest.
 func (c *claimTable) recordClaim(id int64, claimedKey []byte, job record.KeyValue, latest latestClaim) error {
-	value := append(wire.AppendBytes(nil, job.Key), job.Value...)
+	value := encodeClaimRecord(&job)
 	holder, err := loadLease(c.overlay, id, nil)
 	if err != nil {
 		return err
@@ -211,9 +218,7 @@ func (c *claimTable) recordClaim(id int64, claimedKey []byte, job record.KeyValu
 // deleteClaim deletes the claim record stored, and returns its job. latest is the zero value
 // if the job's key was enqueued and claimed again since, under another prefix.
 func (c *claimTable) deleteClaim(stored record.KeyValue) (job record.KeyValue, latest latestClaim, err error) {
-	err = decodeSystemValue(stored, func(decoder *wire.Decoder) {
-		job.Key, job.Value = decoder.ReadBytes(), decoder.ReadRaw(uint64(decoder.Len()))
-	})
+	err = decodeSystemValue(stored, func(decoder *wire.Decoder) { job = readClaimRecord(decoder) })
 	if err != nil {
 		return job, latestClaim{}, err
 	}
@@ -278,7 +283,13 @@ func (c *claimTable) returnJobs(id int64) error {
 		// A restore ends several leases at one log index, which holds at most one change of a key.
 		latest := c.overlay.getSpace(false).find(job.Key)
 		isCurrent := claim.recordKey != nil && claim.supersededIndex == 0
-		if isCurrent && !exists && (latest == nil || latest.ModIndex != c.logIndex) {
+		mayReturn := isCurrent && !exists && (latest == nil || latest.ModIndex != c.logIndex)
+		if mayReturn {
+			if mayReturn, err = c.attachReturningJob(&job, id); err != nil {
+				return err
+			}
+		}
+		if mayReturn {
 			c.addChange(record.KindPut, job)
 			if claim.attemptCount > 0 && c.ClusterVersion() >= version.V3 {
 				c.putLatestClaim(job.Key, latestClaim{attemptCount: claim.attemptCount})

@@ -104,7 +104,8 @@ func (lt *leaseTable) endLockLeases(logIndex uint64) error {
 	if err != nil {
 		return err
 	}
-	for _, id := range slices.Compact(ids) {
+	lt.endingIDs = slices.Compact(ids)
+	for _, id := range lt.endingIDs {
 		lt.logIndex = logIndex - 1 // every key is deleted at logIndex
 		if err := lt.revokeLease(id, nil); err != nil {
 			return err
@@ -139,6 +140,8 @@ func (e *Evaluator) replaceTokens(logIndex uint64) error {
 	if err != nil {
 		return err
 	}
+	// A job that has just returned has new indexes already.
+	leased = slices.DeleteFunc(leased, func(keyValue record.KeyValue) bool { return keyValue.ModIndex == logIndex })
 	keyCount := uint64(len(leased))
 	if minIndex := e.state.Position().LogIndex + keyCount + 1; keyCount > 0 && logIndex < minIndex {
 		return fmt.Errorf("the new log index %d must be at least %d, because %d keys need new create indexes",

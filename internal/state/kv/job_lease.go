@@ -1,0 +1,70 @@
+package kv
+
+import (
+	"slices"
+
+	"github.com/delvane/peerlog/internal/base/version"
+	"github.com/delvane/peerlog/internal/base/wire"
+	"github.com/delvane/peerlog/internal/format/protocol"
+	"github.com/delvane/peerlog/internal/format/record"
+)
+
+// A job may have a lease of its own, such as that of a put with a TTL. A claim detaches the job from that lease, and
+// its record keeps the ID. The job returns with that lease, or not at all if it has ended.
+//
+//	claim record: [0 | lease of the job] | key of the job | value of the job
+//
+// The first part needs cluster version 4. No key is empty, so no key's length is 0.
+
+// maxLeaseRecordBytes bounds the key and the value of a lease.
+const maxLeaseRecordBytes = 80
+
+func encodeClaimRecord(job *record.KeyValue) (value []byte) {
+	if job.Lease != 0 {
+		value = wire.AppendInt([]byte{0}, job.Lease)
+	}
+	return append(wire.AppendBytes(value, job.Key), job.Value...)
+}
+
+func readClaimRecord(decoder *wire.Decoder) (job record.KeyValue) {
+	if job.Key = decoder.ReadBytes(); len(job.Key) == 0 {
+		job.Lease = decoder.ReadInt()
+		job.Key = decoder.ReadBytes()
+	}
+	job.Value = decoder.ReadRaw(uint64(decoder.Len()))
+	return job
+}
+
+// getLeaseToKeep returns the lease with which job, which is about to be claimed, must return, or 0.
+func (c *claimTable) getLeaseToKeep(job *record.KeyValue) (int64, error) {
+	if job.Lease == 0 || c.ClusterVersion() < version.V4 {
+		return 0, nil
+	}
+	// The lease of a claimed key is that of a worker, whose end must not lose the job.
+	if isClaimedKey, err := hasClaim(c.overlay, job.Lease, job.Key); isClaimedKey || err != nil {
+		return 0, err
+	}
+	return job.Lease, nil
+}
+
+// attachReturningJob attaches job to its lease, while the lease claimID ends. It reports false if the job has expired.
+// The end of a lease cannot be refused, so a job whose lease has no room for it returns without one.
+func (c *claimTable) attachReturningJob(job *record.KeyValue, claimID int64) (mayReturn bool, err error) {
+	if job.Lease == 0 {
+		return true, nil
+	}
+	if job.Lease == claimID || slices.Contains(c.leases.endingIDs, job.Lease) {
+		return false, nil
+	}
+	own, err := loadLease(c.overlay, job.Lease, nil)
+	if protocol.GetCode(err) == protocol.CodeLeaseNotFound || err == nil && own.hasEnded() {
+		return false, nil
+	}
+	if err == nil {
+		err = c.leases.moveAttachment(job.Key, 0, job.Lease, nil)
+	}
+	if protocol.GetCode(err) == protocol.CodeTooLarge {
+		job.Lease, err = 0, nil
+	}
+	return err == nil, err
+}
