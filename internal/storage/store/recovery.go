@@ -34,6 +34,10 @@ func (s *Store) recoverState(initialMembers *membership.List, initialVersion ver
 		return fmt.Errorf("%w: the checkpoint needs the log after entry %d through entry %d, but the log goes from after %d through %d",
 			ErrCorrupt, state.RaftIndex, replayThrough, baseIndex, lastIndex)
 	}
+	if releasedIndex := s.engine.GetStatistics().ReleasedIndex; baseIndex > releasedIndex {
+		return fmt.Errorf("%w: the state is an earlier copy, with values after entry %d, but the log begins after %d",
+			ErrCorrupt, releasedIndex, baseIndex)
+	}
 	if state.LogIndex == 0 && lastIndex > 0 { // no entry holds the founding members or their cluster version
 		return fmt.Errorf("%w: the checkpoint is missing, but the log goes through entry %d", ErrCorrupt, lastIndex)
 	}
