@@ -476,6 +476,7 @@ An entry describes the code of its time, and names any later entry that has repl
 - [The limit disk_bytes jumps to full with no warning](bug-disk-limit-gives-no-warning.md)
 - [Dropped appends sent a voter with a full disk to a snapshot](bug-dropped-appends-need-snapshot.md)
 - [Jobs that become due fill the voters' disks](bug-due-jobs-fill-disks.md)
+- [A node with an earlier state volume never repaired itself](bug-earlier-state-volume.md)
 - [Voters ran on an earlier volume without a warning](bug-earlier-volume.md)
 - [An erased node with a log mount did not start](bug-empty-log-mount.md)
 - [A watch was told that events were gone which reachable voters held](bug-false-compaction.md)

@@ -124,6 +124,9 @@ func addMembers(ctx context.Context, in *invocation, change client.MemberChange,
 	if err != nil {
 		return err
 	}
+	if slices.ContainsFunc(members, func(member client.Member) bool { return member.Role == client.RoleFollower }) {
+		defer cacheFollowers(ctx, in)
+	}
 	if directory != "" && list.IsPartial {
 		if list, err = in.client.ListMembers(ctx); err != nil {
 			return fmt.Errorf("the members were added, but their config files were not written "+

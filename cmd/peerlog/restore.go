@@ -19,7 +19,6 @@ import (
 	"github.com/delvane/peerlog/internal/replication/archive"
 	"github.com/delvane/peerlog/internal/replication/backup"
 	"github.com/delvane/peerlog/internal/storage/disk"
-	"github.com/delvane/peerlog/internal/storage/wal"
 )
 
 type restoreOptions struct {
@@ -283,9 +282,6 @@ func loadRestoreSource(
 			return loadDamagedSurvivor(ctx, options, destination, workDirectory, result, progress)
 		}
 		return useStoppedNode(options.nodeConfigPath, func(survivor *backup.Replica, config *node.Config) error {
-			if node.IsBehindMarker(config, survivor.Log) {
-				return fmt.Errorf("%w: the log ends before the entry in the node's marker", wal.ErrCorrupt)
-			}
 			return copySurvivor(ctx, options, destination, survivor, config, result, progress)
 		})
 	}
@@ -420,6 +416,9 @@ func useReplica(config *node.Config, key identity.Key, use func(*backup.Replica)
 		if err := directory.CheckLatestLog(replica.Log); err != nil {
 			return errors.Join(err, replica.Close())
 		}
+	}
+	if err := directory.CheckLogEnd(config, replica.Log); err != nil {
+		return errors.Join(err, replica.Close())
 	}
 	return errors.Join(use(replica), replica.Close())
 }

@@ -53,9 +53,9 @@ func loadDamagedSurvivor(
 			return err
 		}
 		defer survivor.Close()
-		// The record of the commit index and the marker also show a tail that is lost without a trace.
+		// The records outside the log also show a tail that is lost without a trace.
 		isBehindRecord := directory.IsVoter(config.Role) && directory.CheckLatestLog(survivor.Log) != nil
-		if isBehindRecord || node.IsBehindMarker(config, survivor.Log) {
+		if isBehindRecord || directory.CheckLogEnd(config, survivor.Log) != nil {
 			damage.MayLackTail = true
 		}
 		if err := checkDamage(options, survivor, damage); err != nil {

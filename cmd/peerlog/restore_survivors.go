@@ -104,7 +104,7 @@ func compareSurvivors(
 		return nil, err
 	}
 	addKnownSeeds(&clientConfig, members)
-	seenVersion := addAdminSeeds(&clientConfig, options.clientConfigPath)
+	seenVersion := addAdminSeeds(&clientConfig, options.clientConfigPath, members)
 	keyed, _, err := startClientTransport(clientConfig)
 	if err != nil {
 		return nil, err
@@ -256,7 +256,7 @@ func newLogEnd(name string, status *node.Status) *logEnd {
 
 // addAdminSeeds adds the voters and followers of the admin's configuration, if there is one, to config. It returns the
 // newest version of the member list that the admin's client has seen, or 0.
-func addAdminSeeds(config *client.Config, adminConfigPath string) (seenVersion uint64) {
+func addAdminSeeds(config *client.Config, adminConfigPath string, known *membership.List) (seenVersion uint64) {
 	admin, err := loadClientConfig(adminConfigPath)
 	if err != nil || admin.ClusterID != config.ClusterID {
 		return 0
@@ -267,12 +267,7 @@ func addAdminSeeds(config *client.Config, adminConfigPath string) (seenVersion u
 			config.Seeds = append(config.Seeds, seed)
 		}
 	}
-	keyed, _, err := startClientTransport(admin)
-	if err != nil { // its key may be absent on the survivor's machine
-		return 0
-	}
-	defer keyed.Close()
-	return keyed.GetListedVersion()
+	return addCachedFollowers(config, admin, known)
 }
 
 // queryRelayMembers returns the newest of known and the relays' lists, which name the nodes that were added while the
@@ -364,6 +359,7 @@ func queryLogEnds(
 		return nil, nil, err
 	}
 	addKnownSeeds(&config, members)
+	addCachedFollowers(&config, config, members)
 	keyed, _, err := startClientTransport(config)
 	if err != nil {
 		return nil, nil, err

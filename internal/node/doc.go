@@ -21,6 +21,8 @@
 //   - replica/log/owner.json, replica/state/owner.json: The cluster, the node and the log that this part belongs to.
 //   - replica.json: The ID of the log that the node has last used. A voter adds that log's synced commit index every 2
 //     s, and when it stops.
+//   - log-end.json: The last entry that the log of a voter or follower has had while it was idle, or at a stop.
+//     Only a backup or restore from the stopped node reads it.
 //   - mounted-log, mounted-state, mounted-replica: An empty file which records that this part is a volume.
 //   - succession, succession.*: The successor cluster that the node has adopted or retired for, and the files from
 //     which it founds one. Never delete succession by itself: a retired voter would vote again.

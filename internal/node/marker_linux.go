@@ -4,13 +4,22 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"path/filepath"
 	"syscall"
 )
+
+const markerDirectoryPrefix = "/dev/shm/peerlog-"
+
+// listMarkerDirectories returns the results of createMarkerDirectory for all users.
+func listMarkerDirectories() []string {
+	paths, _ := filepath.Glob(markerDirectoryPrefix + "*") // the pattern is valid
+	return paths
+}
 
 // createMarkerDirectory returns a private directory in memory. Its files survive
 // a service restart, but no copy or rollback of a disk includes them.
 func createMarkerDirectory() (string, error) {
-	path := fmt.Sprintf("/dev/shm/peerlog-%d", os.Geteuid())
+	path := fmt.Sprint(markerDirectoryPrefix, os.Geteuid())
 	return path, createPrivateDirectory(path, os.Geteuid())
 }
 

@@ -16,3 +16,11 @@ func createMarkerDirectory() (string, error) {
 	path := filepath.Join(cache, "peerlog")
 	return path, os.MkdirAll(path, 0o700)
 }
+
+// listMarkerDirectories returns the directory of the current user, because those of the others are unknown.
+func listMarkerDirectories() []string {
+	if path, err := createMarkerDirectory(); err == nil {
+		return []string{path}
+	}
+	return nil
+}

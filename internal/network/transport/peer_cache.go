@@ -31,6 +31,7 @@ const (
 	// minCachedPeerBytes is a key, an empty address and an empty list.
 	minCachedPeerBytes = len(identity.Key{}) + 2
 	maxCachedNames     = 256
+	maxCachedFollowers = 1024
 )
 
 // knownAddresses is where a voter or relay was last found.
@@ -59,6 +60,8 @@ type cachedPeer struct {
 //	member list version (varint) | voter keys | relay keys | removed seed keys | links |
 //	count (varint) | peer... | node names | successions, if there are any | signature (64)
 //	peer: key (32) | working address | advertised addresses
+//
+// A peer that is neither a voter nor a relay is a follower of that member list. Only a client stores such peers.
 type cacheContent struct {
 	clusterID     identity.ClusterID // the configured one
 	successions   succession.Chain
@@ -69,6 +72,14 @@ type cacheContent struct {
 	links         []voterchain.Link
 	peers         []cachedPeer
 	nodeNames     []string
+	// hasFollowers is not stored. It means that peers has the followers, and not only the voters and relays.
+	hasFollowers bool
+}
+
+func (c *cacheContent) addPeer(added cachedPeer) {
+	if !slices.ContainsFunc(c.peers, func(peer cachedPeer) bool { return peer.key == added.key }) {
+		c.peers = append(c.peers, added)
+	}
 }
 
 func (c *cacheContent) encode() []byte {
@@ -130,6 +141,26 @@ func decodeCacheContent(body []byte) (*cacheContent, error) {
 
 func (c *cacheContent) buildChain() voterchain.Chain {
 	return voterchain.New(c.successions.GetClusterID(c.clusterID)).WithBase(c.voters).WithApplied(c.links...)
+}
+
+func (c *cacheContent) listFollowers() []cachedPeer {
+	voters := c.buildChain().GetHead().Keys
+	return slices.DeleteFunc(slices.Clone(c.peers), func(peer cachedPeer) bool {
+		return voters.Contains(peer.key) || c.relays.Contains(peer.key)
+	})
+}
+
+// ListCachedFollowers returns the followers with addresses in the newest member list that a client has had, in this
+// run or an earlier one, and the version of that list. The transport does not admit them.
+func (t *Transport) ListCachedFollowers() (followers []Seed, membersVersion uint64) {
+	content, _ := t.cache.load() // New has logged the error
+	if content == nil {
+		return nil, 0
+	}
+	for _, peer := range content.listFollowers() {
+		followers = append(followers, Seed{Key: peer.key, Role: membership.RoleFollower, Addresses: peer.list()})
+	}
+	return followers, content.voters.Version
 }
 
 // ReadCachedSeeds returns the cluster, and its voters and relays, from the content of the PeerCache of owner.
@@ -226,6 +257,17 @@ func (c *cacheKeeper) getContent() *cacheContent {
 			content.peers = append(content.peers, cachedPeer{key: key, knownAddresses: addresses})
 		}
 	}
+	content.hasFollowers = c.hasRole(membership.RoleClient) && c.members != nil &&
+		c.members.Version() == content.voters.Version
+	if !content.hasFollowers {
+		return content
+	}
+	followers := slices.DeleteFunc(c.members.FilterByRole(membership.RoleFollower), func(member *membership.Member) bool {
+		return len(member.Addresses) == 0
+	})
+	for _, follower := range followers[:min(len(followers), maxCachedFollowers)] {
+		content.addPeer(cachedPeer{key: follower.Key, knownAddresses: knownAddresses{advertised: follower.Addresses}})
+	}
 	return content
 }
 
@@ -262,6 +304,11 @@ func (c *cacheKeeper) save(content *cacheContent) error {
 	// Clients that share a key share its cache, and another may have saved a newer list. A damaged cache is replaced.
 	if stored, _ := c.load(); stored != nil {
 		content.nodeNames = mergeNames(stored.nodeNames, content.nodeNames...)
+		if c.hasRole(membership.RoleClient) && !content.hasFollowers && stored.voters.Version >= content.voters.Version {
+			for _, follower := range stored.listFollowers() {
+				content.addPeer(follower)
+			}
+		}
 		if stored.buildChain().GetHead().Version > version || bytes.Equal(stored.encode(), content.encode()) {
 			return nil
 		}
