@@ -28,7 +28,7 @@ import (
 //	LOCK        held by the running process
 //	owner.json  the format version and whose data this is
 //	join-index  where the log of a follower or leaf first began
-//	write-fence  the fence of the writes that the node forwards; see write_fence.go
+//	write-fence-*  the fence of the writes that the node forwards; see write_fence.go
 //	replica.json  the ID and the commit index of the log that the node has last used; see package parts
 //	mounted-*   a record that replica/, or its log/ or state/, is a volume
 //	replica/    log/, state/ and a voter's trust record; moved or deleted as a whole

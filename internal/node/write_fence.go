@@ -3,7 +3,8 @@ package node
 import (
 	"errors"
 	"fmt"
-	"io/fs"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/delvane/peerlog/internal/format/protocol"
 	"github.com/delvane/peerlog/internal/network/rpc"
@@ -11,10 +12,10 @@ import (
 )
 
 const (
-	// fenceFileName has the fence with which the next instance forwards the writes of etcd callers. Its ID stays
-	// and its epoch rises, so the first of those writes excludes the earlier ones, with no commit of its own.
-	fenceFileName = "write-fence"
-	fenceFormat   = "%x %d\n"
+	// The name of an empty file has the fence with which the next instance forwards the writes of etcd callers. Its ID
+	// stays and its epoch rises, so the first of those writes excludes the earlier ones, with no commit of its own.
+	// A name, unlike content, needs no free block, so a start on a full disk does not use the same epochs again.
+	fenceNameFormat = "write-fence-%x-%d"
 	// epochsPerInstance exceeds the number of unknown outcomes that one instance reports.
 	epochsPerInstance = 1 << 36
 )
@@ -25,17 +26,39 @@ func (i *instance) reserveFence() (fence protocol.Fence) {
 	if i.config.EtcdAddress == "" {
 		return protocol.Fence{}
 	}
-	path := i.directory.join(fenceFileName)
-	content, _ := disk.ReadFile(i.directory.fs, path) // an unreadable file names no fence
-	_, err := fmt.Sscanf(string(content), fenceFormat, &fence.ID, &fence.Epoch)
-	if err != nil || fence.Epoch >= protocol.FinalFenceEpoch {
+	fence, storedName := i.directory.findFence()
+	if storedName == "" || fence.Epoch >= protocol.FinalFenceEpoch {
 		fence = protocol.Fence{ID: protocol.NewFenceID()}
 	}
-	content = fmt.Appendf(nil, fenceFormat, fence.ID, fence.Epoch+epochsPerInstance)
-	if err := disk.ReplaceFile(i.directory.fs, path, content); err != nil { // a full disk must not prevent the start
-		i.logger.Warn("cannot save the write fence", "path", path, "error", err)
+	next := protocol.Fence{ID: fence.ID, Epoch: fence.Epoch + epochsPerInstance}
+	if err := i.directory.saveFence(next, storedName); err != nil { // which must not prevent the start
+		i.logger.Warn("cannot save the write fence", "path", i.directory.path, "error", err)
 	}
 	return fence
+}
+
+// findFence returns an empty name if no file has a fence.
+func (d *DataDirectory) findFence() (fence protocol.Fence, name string) {
+	names, _ := d.fs.List(d.path) // an unreadable directory names no fence
+	for _, name := range names {
+		if _, err := fmt.Sscanf(name, fenceNameFormat, &fence.ID, &fence.Epoch); err == nil {
+			return fence, name
+		}
+	}
+	return protocol.Fence{}, ""
+}
+
+// saveFence replaces the file storedName, unless that name is empty.
+func (d *DataDirectory) saveFence(fence protocol.Fence, storedName string) error {
+	path := d.join(fmt.Sprintf(fenceNameFormat, fence.ID, fence.Epoch))
+	if storedName != "" {
+		return errors.Join(d.fs.Rename(d.join(storedName), path), disk.SyncDirectory(d.fs, d.path))
+	}
+	file, err := d.fs.Create(path, vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	return errors.Join(file.Close(), disk.SyncDirectory(d.fs, d.path))
 }
 
 // releaseFence follows the Close of forwarder. If no abandoned write can apply any more, the next instance starts with
@@ -44,7 +67,9 @@ func (i *instance) releaseFence(forwarder *rpc.Client) {
 	if i.config.EtcdAddress == "" || len(forwarder.ListUnrecordedFences()) > 0 {
 		return
 	}
-	if err := i.directory.fs.Remove(i.directory.join(fenceFileName)); err != nil && !errors.Is(err, fs.ErrNotExist) {
-		i.logger.Debug("cannot delete the write fence", "error", err)
+	if _, name := i.directory.findFence(); name != "" {
+		if err := i.directory.fs.Remove(i.directory.join(name)); err != nil {
+			i.logger.Debug("cannot delete the write fence", "error", err)
+		}
 	}
 }
