@@ -78,7 +78,7 @@ func (s *session) needsSuccessor() bool {
 // sessionSlot holds the session that new calls join.
 type sessionSlot struct {
 	current   *session
-	isOpening bool // a request for a session is pending
+	isOpening bool // a request for a session, or for the end of its predecessor, is pending
 	// isOrdered keeps the session until the cluster has ended it: a write
 	// in a live session could overtake the writes of the next session.
 	isOrdered bool
@@ -98,8 +98,15 @@ func (c *Client) joinSessionLocked(call *call, target *link) bool {
 	if slot == nil || call.session != nil {
 		return true
 	}
-	if slot.current != nil && !slot.isOrdered && slot.current.needsSuccessor() {
+	switch {
+	case slot.current == nil || !slot.current.needsSuccessor():
+	case !slot.isOrdered:
 		slot.current = nil
+	case len(slot.current.isFinished) == 0:
+		c.closeIdleSessionLocked(slot)
+	}
+	if slot.isOrdered && slot.isOpening {
+		return false
 	}
 	opensWithWrite := !slot.isOrdered && !slot.needsExplicitOpen && target.view.ClusterVersion >= version.V2
 	if slot.current == nil && opensWithWrite {
@@ -140,23 +147,41 @@ func (c *Client) replaceSessionLocked(call *call, refusal *protocol.Error) {
 }
 
 func (c *Client) openSessionLocked(slot *sessionSlot) {
+	c.changeSessionLocked(slot, &protocol.Request{Kind: protocol.KindOpenSession})
+}
+
+// closeIdleSessionLocked ends the session of an Order, so that no abandoned write of it can overtake the next one's.
+func (c *Client) closeIdleSessionLocked(slot *sessionSlot) {
+	id := protocol.RequestID{Session: slot.current.id}
+	c.changeSessionLocked(slot, &protocol.Request{Kind: protocol.KindCloseSession, ID: id})
+}
+
+// changeSessionLocked sends request, which opens or closes the session of slot, unless such a request is pending.
+func (c *Client) changeSessionLocked(slot *sessionSlot, request *protocol.Request) {
 	if slot.isOpening {
 		return
 	}
-	open, err := c.OnLeader().newCall(c.ctx, &protocol.Request{Kind: protocol.KindOpenSession})
+	change, err := c.OnLeader().newCall(c.ctx, request)
 	if err != nil {
 		return // the client is closed
 	}
 	slot.isOpening = true
-	open.chargedBytes = 0
-	open.done = func(response *protocol.Response, err error) { c.handleOpenedSession(slot, response, err) }
-	c.startLocked(open)
+	change.chargedBytes = 0
+	change.done = func(response *protocol.Response, err error) { c.handleSessionChange(slot, request.Kind, response, err) }
+	c.startLocked(change)
 }
 
-func (c *Client) handleOpenedSession(slot *sessionSlot, response *protocol.Response, err error) {
+func (c *Client) handleSessionChange(
+	slot *sessionSlot, kind protocol.RequestKind, response *protocol.Response, err error,
+) {
 	c.mutex.Lock()
 	defer c.unlockAndDeliver()
 	slot.isOpening = false
+	if kind == protocol.KindCloseSession && (err == nil || protocol.GetCode(err) == protocol.CodeRequestIDExpired) {
+		slot.current = nil
+		c.dispatchWaitingLocked(true)
+		return
+	}
 	if err == nil {
 		slot.current = newSession(response.Session)
 		c.dispatchWaitingLocked(true)
