@@ -2,6 +2,9 @@ package rpc
 
 import (
 	"cmp"
+	"context"
+	"errors"
+	"strings"
 	"time"
 
 	"github.com/delvane/peerlog/internal/base/suspend"
@@ -37,11 +40,25 @@ func (c *Client) checkScopeOfLeaf(write *call, clusterVersion version.Protocol) 
 	if !c.config.IsOnLeaf || !write.origin.Forwarded || name == "" || clusterVersion >= version.V3 {
 		return nil
 	}
-	if _, _, hasScope := protocol.CutRequestScope(name); hasScope {
+	if _, _, hasScope := protocol.CutRequestScope(name); hasScope || write.ctx.Value(unscopedNameKey{}) != nil {
 		return nil
 	}
 	return protocol.Errorf(protocol.CodeInvalidArgument,
-		"request ID %q has no scope; an earlier call with it may have applied, so do not repeat that under another ID; "+
-			"give each new write through this leaf a request-id of the form %q",
+		"request ID %q "+missingScopeText+"; give each new write through this leaf a request-id of the form %q",
 		name, protocol.FormatScopedName("ID", "LEAF"))
+}
+
+const missingScopeText = "has no scope; an earlier call with it may have applied, so do not repeat that under another ID"
+
+// IsMissingScope reports whether a leaf has refused to send a write with an unscoped name to a leader of version 2.
+func IsMissingScope(err error) bool {
+	refusal, isTyped := errors.AsType[*protocol.Error](err)
+	return isTyped && refusal.Code == protocol.CodeInvalidArgument && strings.Contains(refusal.Message, missingScopeText)
+}
+
+type unscopedNameKey struct{}
+
+// WithUnscopedName returns the context of a write that is exempt from that refusal, because it cannot execute.
+func WithUnscopedName(ctx context.Context) context.Context {
+	return context.WithValue(ctx, unscopedNameKey{}, true)
 }

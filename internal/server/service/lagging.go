@@ -150,7 +150,7 @@ func (s *Service) forward(
 		s.forwarder.Submit(ctx, &forwarded, done)
 		return
 	}
-	s.forwarder.Submit(ctx, &forwarded, func(response *protocol.Response, err error) {
+	s.submitNamed(ctx, &forwarded, func(response *protocol.Response, err error) {
 		if err == nil {
 			err = kv.CheckOutcome(request, response)
 		}
