@@ -70,6 +70,10 @@ type namedRequests struct {
 	movedRetries movedRetryChecker
 	// limitsQueuedAge is set for each queued write. It is false for one of version 3, whose caller knew of no limit.
 	limitsQueuedAge bool
+
+	futureTimes futureTimes // may be nil
+	// producerCursor is the digest of the producer at which the next sample starts.
+	producerCursor []byte
 }
 
 // evaluateNamed applies write unless its name has an outcome, or may have had one.

@@ -20,6 +20,7 @@ const (
 	// maxProducerOutcomes is more than 8 s of one producer at 30,000 writes/s.
 	maxProducerOutcomes = 1 << 18
 	// minProducerOutcomes is what remains after producerIdleTimeout, or when the owner nears its share.
+	// Only shrinkOtherProducer evicts more.
 	minProducerOutcomes = 1024
 	producerIdleTimeout = 10 * time.Minute
 	// producerRetention after that, no outcome remains. A producer that a UUIDv7 names then ends, and its time
@@ -51,6 +52,14 @@ func (n *namedRequests) putProducer(p *producer) {
 	n.putSystem(p.key, wire.AppendBool(wire.AppendUint(value, uint64(p.deadline)), p.isIdle))
 }
 
+// getIdleTime returns the cluster time at which p has become idle, or will unless it writes again.
+func (p *producer) getIdleTime() time.Duration {
+	if p.isIdle {
+		return p.deadline - producerRetention
+	}
+	return p.deadline
+}
+
 func (p *producer) makeOutcomePrefix() []byte {
 	return append(append(make([]byte, 0, len(p.key)+8), tagSequenced), p.key[1:]...)
 }
@@ -73,6 +82,11 @@ func (n *namedRequests) evaluateSequenced(write *Write, name protocol.RequestNam
 	}
 	if err != nil {
 		return nil, err
+	}
+	if current.outcomeCount <= minProducerOutcomes {
+		if err := n.shrinkOtherProducer(current); err != nil {
+			return nil, err
+		}
 	}
 	if err := n.quotas.checkShareOfRequest(n.quotas.sequenced, current.owner, write); err != nil {
 		return nil, err
@@ -106,7 +120,7 @@ func (n *namedRequests) admitProducer(created *producer, write *Write, name stri
 		if hasExpired {
 			return newTooOldError(write, "is of a producer that has expired")
 		}
-		if err := n.checkNotAhead(write.Request.ID.Name, time.UnixMilli(int64(created.uuidMillis)), maxUUIDSkew); err != nil {
+		if err := n.checkNotAhead(write.Request.ID.Name, time.UnixMilli(int64(created.uuidMillis))); err != nil {
 			return err
 		}
 	}

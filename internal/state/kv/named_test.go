@@ -85,8 +85,11 @@ func TestBusyMemberEvictsOnlyItsOwnTimedIDs(t *testing.T) {
 		f.requireNamedCode(0, truckKey, makeTimedName(f.evaluator.getWallTime(), number+1))
 	}
 	f.requireNamedCode(protocol.CodeRequestIDExpired, truckKey, light)
+	for number := range uint64(2*200/busyScopeDivisor + 1) {
+		f.requireNamedCode(0, truckKey, makeTimedName(f.evaluator.getWallTime().Add(time.Minute), number+1))
+	}
 	ahead := makeTimedName(f.evaluator.getWallTime().Add(time.Minute), 0)
-	f.requireNamedCode(protocol.CodeInvalidArgument, truckKey, ahead)
+	f.requireNamedCode(protocol.CodeQuotaExceeded, truckKey, ahead)
 	f.requireNamedCode(0, truck2Key, ahead)
 	f.finishExpiry(namedRetention - time.Second)
 	response, err := f.putNamed(truck2Key, light)
