@@ -239,6 +239,7 @@ An entry describes the code of its time, and names any later entry that has repl
 - [The commit window grew on a full link, and leases expired](bug-commit-window-grows-in-overload.md)
 - [A request ID conflict matched neither outcome](bug-conflict-without-outcome.md)
 - [A leaf's denied write blocked the same write of a voter's caller](bug-denied-write-blocks-id.md)
+- [A node that started on a full disk used the epochs of its fence twice](bug-fence-epoch-reused-on-full-disk.md)
 - [A timed-out etcd write applied after the next call of the same connection](bug-fence-handler-race.md)
 - [The etcd callers of one node did not share its fence](bug-fence-of-each-certificate.md)
 - [A timed-out write made other writes of its client fail](bug-fenced-write-gives-up.md)
@@ -254,6 +255,7 @@ An entry describes the code of its time, and names any later entry that has repl
 - [Nothing was acknowledged under overload](bug-overload-collapse.md)
 - [A paused node applied a write again after the window of its request ID](bug-paused-node-repeats-window-id.md)
 - [Two payloads with one hash crashed every voter](bug-payload-hash-collision.md)
+- [3,200 producers filled the quota of sequence IDs for 30 days](bug-producers-fill-their-quota.md)
 - [A put could name another member's lease, or probe a key that it may not read](bug-put-bypasses-grants.md)
 - [An abandoned write overwrote a later queued one](bug-queued-write-has-no-fence.md)
 - [The garbage of range compares delayed other writes](bug-range-compare-garbage.md)
@@ -270,6 +272,7 @@ An entry describes the code of its time, and names any later entry that has repl
 - [Another process of the same key starves a write](bug-shared-fence-starves-write.md)
 - [One member used up the cluster's request IDs, sessions and leases](bug-shared-quotas.md)
 - [SIGHUP ended a write without its fence](bug-sighup-leaves-no-fence.md)
+- [A clock difference of 15 s refused every UUIDv7 of a busy member](bug-small-skew-refuses-uuids.md)
 - [An error of `DeleteInSteps` lacked an outcome](bug-stepwise-delete-errors.md)
 - [A delete in steps dropped its guard, and could not be undone by the runbook](bug-stepwise-delete.md)
 - [A put with a TTL conflicted with its retry across an upgrade](bug-ttl-put-conflicts-after-upgrade.md)
@@ -322,6 +325,7 @@ An entry describes the code of its time, and names any later entry that has repl
 - [A huge `history_changes` passed validation, and the node never started](bug-history-changes-hangs-node.md)
 - [Bodies of the HTTP API take 80 times their reserved memory](bug-http-bodies-exceed-memory.md)
 - [An idle JSON watch kept the memory of its last event](bug-idle-json-watch-memory.md)
+- [The first write of an idle `Order` got an unknown outcome in a failover](bug-idle-order-fails-in-failover.md)
 - [Decoding a JSON call took about 45 times the reserved memory](bug-json-decoding-memory.md)
 - [A JSON stream ignored a malformed request and all that followed it](bug-json-malformed-later-request.md)
 - [Refused JSON calls got a closed connection instead of their error](bug-json-refusals.md)
@@ -380,6 +384,7 @@ An entry describes the code of its time, and names any later entry that has repl
 - [A little more free space after a restart made backups fail and `log read` hang](bug-unannounced-oldest-gap.md)
 - [A voter that had given up on silent voters counted as complete](bug-unavailable-gap-counts-as-complete.md)
 - [`log read --until` omitted a write in flight](bug-until-omits-write-in-flight.md)
+- [An upgraded leaf refused the retry of an applied write under voters of version 2](bug-upgraded-leaf-refuses-unscoped-retry.md)
 - [Waiting uploads count against no memory limit](bug-waiting-uploads-exceed-memory.md)
 - [A new node refused a watch from its current revision](bug-watch-at-snapshot-index.md)
 - [A watch from a future index reported false progress](bug-watch-from-future-index.md)

@@ -48,7 +48,8 @@ func (c *Client) checkScopeOfLeaf(write *call, clusterVersion version.Protocol) 
 		name, protocol.FormatScopedName("ID", "LEAF"))
 }
 
-const missingScopeText = "has no scope; an earlier call with it may have applied, so do not repeat that under another ID"
+const missingScopeText = "has no scope; an earlier call with it may have applied, " +
+	"so do not repeat that under another ID"
 
 // IsMissingScope reports whether a leaf has refused to send a write with an unscoped name to a leader of version 2.
 func IsMissingScope(err error) bool {
