@@ -517,6 +517,7 @@ An entry describes the code of its time, and names any later entry that has repl
 - [A watch on a new voter with a full disk ends as compacted](bug-new-voter-full-disk-compacted.md)
 - [A short storage outage deleted intact events](bug-outage-deletes-history.md)
 - [A past full disk blocked backups and the removal of a dead voter](bug-past-full-disk-blocks-removal.md)
+- [Puts stay refused after a disk quota is raised](bug-raised-quota-blocks-puts.md)
 - [Raising the retention blocked the removal of a dead voter](bug-raised-retention-blocks-removal.md)
 - [An outage of reads deleted events, or stopped the cluster for good](bug-read-outage-deletes-history.md)
 - [Writes that change nothing fill the voters' disks](bug-refused-writes-fill-disks.md)
@@ -546,6 +547,7 @@ An entry describes the code of its time, and names any later entry that has repl
 - [A second repair never began if the log had moved to a volume during the first](bug-second-repair-across-volumes.md)
 - [A voter with a shorter retention hid the only holder of the older log](bug-short-retention-hides-holder.md)
 - [A backup omitted the events that only a stopped voter held](bug-silent-holder-of-the-log.md)
+- [A file system that reports no size counts as full](bug-sizeless-file-system-counts-as-full.md)
 - [A disk below 640 MiB filled with log for good](bug-small-disk-fills-with-log.md)
 - [A snapshot filled a disk that was mostly old log](bug-snapshot-fills-disk.md)
 - [A damaged standby never frees its log for the repair](bug-standby-repair-never-frees-log.md)

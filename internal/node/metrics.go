@@ -15,6 +15,7 @@ import (
 	"github.com/delvane/peerlog/internal/base/version"
 	"github.com/delvane/peerlog/internal/replication/consensus"
 	"github.com/delvane/peerlog/internal/replication/feed"
+	"github.com/delvane/peerlog/internal/storage/disk"
 )
 
 // newMetricsHandler serves the metrics of the process, and those of the instance while there is one.
@@ -55,7 +56,7 @@ func (p *process) getDiskSpace() (freeBytes, sizeBytes float64) {
 	for _, path := range []string{
 		p.config.DataDirectory, replicaPath, filepath.Join(replicaPath, logName), filepath.Join(replicaPath, stateName),
 	} {
-		usage, err := cmp.Or(p.options.FS, vfs.Default).GetDiskUsage(path)
+		usage, err := disk.GetUsage(cmp.Or(p.options.FS, vfs.Default), path)
 		if err != nil {
 			continue
 		}

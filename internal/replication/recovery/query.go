@@ -17,6 +17,7 @@ import (
 	"github.com/delvane/peerlog/internal/replication/backup"
 	"github.com/delvane/peerlog/internal/replication/snapshot"
 	"github.com/delvane/peerlog/internal/state/kv"
+	"github.com/delvane/peerlog/internal/storage/disk"
 	"github.com/delvane/peerlog/internal/storage/store"
 )
 
@@ -70,7 +71,7 @@ type Segment struct {
 }
 
 func measureVolume(fileSystem vfs.FS, path string) Volume {
-	usage, err := fileSystem.GetDiskUsage(path)
+	usage, err := disk.GetUsage(fileSystem, path)
 	if err != nil {
 		return Volume{FreeBytes: -1}
 	}

@@ -108,7 +108,7 @@ func (s *Store) checkRoom(status queued.Status, addedBytes int64) error {
 			"the outbox is full: %d pending and %d rejected writes take %d of %d bytes (outbox_bytes), and %d more "+
 				"do not fit", status.PendingCount, status.RejectedCount, status.UsedBytes, status.LimitBytes, addedBytes)
 	}
-	usage, err := s.options.FS.GetDiskUsage(s.options.FS.PathDir(s.options.Directory))
+	usage, err := disk.GetUsage(s.options.FS, s.options.FS.PathDir(s.options.Directory))
 	if err == nil && usage.AvailBytes < uint64(addedBytes+freeSpaceReserveBytes) {
 		return protocol.Errorf(protocol.CodeQuotaExceeded,
 			"the outbox is full: its disk has %d free bytes, and it leaves %d", usage.AvailBytes, freeSpaceReserveBytes)

@@ -14,6 +14,15 @@ import (
 // IsFull reports whether err says that the file system, or the user's quota on it, has no space.
 func IsFull(err error) bool { return errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT) }
 
+// GetUsage measures the file system of path. It fails for one that has no fixed size and reports 0 blocks, as ramfs.
+func GetUsage(fileSystem vfs.FS, path string) (vfs.DiskUsage, error) {
+	usage, err := fileSystem.GetDiskUsage(path)
+	if err == nil && usage.TotalBytes == 0 {
+		err = fmt.Errorf("the file system of %s reports no size: %w", path, errors.ErrUnsupported)
+	}
+	return usage, err
+}
+
 // MaxFileBytes returns the size for new files where usableBytes are available in all. A file is freed only whole,
 // after its live values were copied, so it must be small against the space that stays free.
 func MaxFileBytes(usableBytes int64) int64 {

@@ -33,8 +33,6 @@ const (
 	// minReclaimPause and reclaimPauseRatio bound the share of time that reclaimSpace takes, as each call checkpoints.
 	minReclaimPause   = time.Second
 	reclaimPauseRatio = 3
-	// quotaLifetime is how long the store assumes that a quota which it exceeded still applies.
-	quotaLifetime = time.Hour
 
 	// UnlimitedBytes stands for the space of a file system that does not report its usage.
 	UnlimitedBytes = math.MaxInt64 / 4
@@ -116,10 +114,11 @@ type diskSpaceState struct {
 	importBytes atomic.Int64
 
 	// The fields below need maintenanceMutex.
-	quotaExpiry, nextReclaimTime time.Time
-	estimatedLogIndex            uint64 // at the last estimateKeyBytes
-	reclaimedLogIndex            uint64 // at the start of the last reclaimSpace
-	hasReclaimFreedSpace         bool
+	quotaExpiry, nextQuotaProbeTime time.Time
+	nextReclaimTime                 time.Time
+	estimatedLogIndex               uint64 // at the last estimateKeyBytes
+	reclaimedLogIndex               uint64 // at the start of the last reclaimSpace
+	hasReclaimFreedSpace            bool
 }
 
 // spaceManager measures the disk, and keeps the reserve files that let a full one recover.
@@ -139,7 +138,7 @@ func (s *spaceManager) GetDiskSpace() DiskSpace {
 	}
 	statistics := s.engine.GetStatistics()
 	obsoleteBytes := s.log.GetObsoleteBytes()
-	usage, err := s.directory.FS.GetDiskUsage(s.directory.Path)
+	usage, err := disk.GetUsage(s.directory.FS, s.directory.Path)
 	if err != nil { // not every file system reports its usage
 		return space
 	}
@@ -175,7 +174,7 @@ func (s *spaceManager) GetDiskSpace() DiskSpace {
 
 // getSeparateLogUsage returns the usage of the log's file system, if that is not the one with stateUsage.
 func (s *spaceManager) getSeparateLogUsage(stateUsage vfs.DiskUsage) (usage vfs.DiskUsage, isSeparate bool) {
-	usage, err := s.directory.FS.GetDiskUsage(s.log.GetDirectory())
+	usage, err := disk.GetUsage(s.directory.FS, s.log.GetDirectory())
 	if err != nil {
 		return usage, false
 	}
@@ -356,11 +355,4 @@ func (s *Store) RecoverFromFullDisk(ctx context.Context, cause error) error {
 		return err
 	}
 	return s.Maintain(ctx)
-}
-
-// forgetOldQuota lets the store grow again some time after it exceeded a quota, which may have been raised.
-func (s *spaceManager) forgetOldQuota() {
-	if time.Now().After(s.diskSpace.quotaExpiry) {
-		s.diskSpace.quotaBytes.Store(0)
-	}
 }

@@ -103,7 +103,7 @@ func (s *spaceManager) extendReserveFile(directory string, targetBytes int64, re
 	if currentBytes >= targetBytes {
 		return nil
 	}
-	usage, err := s.directory.FS.GetDiskUsage(directory)
+	usage, err := disk.GetUsage(s.directory.FS, directory)
 	if err != nil {
 		return fmt.Errorf("measure the free space for the reserve file: %w", err)
 	}

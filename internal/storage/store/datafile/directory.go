@@ -111,7 +111,7 @@ func IsDataFile(name string) bool { return strings.HasSuffix(name, fileSuffix) }
 
 // GetFreeBytes returns the available disk space, which is unlimited on a file system that does not report it.
 func (d *Directory) GetFreeBytes() int64 {
-	usage, err := d.FS.GetDiskUsage(d.Path)
+	usage, err := disk.GetUsage(d.FS, d.Path)
 	if err != nil {
 		return math.MaxInt64
 	}
