@@ -381,6 +381,7 @@ An entry describes the code of its time, and names any later entry that has repl
 - [A watch's progress on a node that was cut off looked normal](bug-stale-watch-progress.md)
 - [A truck did not report an uploaded write that a succession had lost](bug-succession-drops-uploaded-write.md)
 - [Below cluster version 4, a succession made a truck list applied writes as unknown](bug-succession-lists-applied-writes.md)
+- [After a succession, the outbox listed a rejected write twice, and a dismissed one again](bug-succession-relists-rejected-write.md)
 - [A little more free space after a restart made backups fail and `log read` hang](bug-unannounced-oldest-gap.md)
 - [A voter that had given up on silent voters counted as complete](bug-unavailable-gap-counts-as-complete.md)
 - [`log read --until` omitted a write in flight](bug-until-omits-write-in-flight.md)

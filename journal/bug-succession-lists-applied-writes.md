@@ -8,6 +8,6 @@ Area: clients
 **Fix.** The leaf queries each position in order, 256 at a time, through the last write that had applied. The lost writes are those at the end that get the refusal of an unsigned query.
 A binary search is impossible: a query above the mark moves the mark, and the cluster forgets the outcomes before a gap.
 
-**Cost.** About 70 bytes of upload for each write, for at most the last 32,768 of an epoch. If writes are lost, those just before them that were refused for a grant are listed again.
+**Cost.** About 70 bytes of upload for each write, for at most the last 32,768 of an epoch.
 
 **Test.** `TestSuccessionBelowVersion4RejectsOnlyTheLostWrites`.

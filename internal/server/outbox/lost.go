@@ -10,8 +10,8 @@ import (
 )
 
 // A succession or a restore can lose writes that had applied, together with their mark. So the leaf then compares its
-// applied ranges with the marks. It lists a lost write and does not upload it again, because a range does not show
-// which of its writes a caller has seen rejected, and has repeated since.
+// applied ranges with the marks. It lists a lost write and does not upload it again, because it would apply after
+// the later writes that other callers have made since.
 
 // maxScannedWrites bounds the search for a mark without lineages to about 2 MB of queries.
 const maxScannedWrites = 1 << 15
@@ -21,12 +21,6 @@ func (s *Store) needsSuccessionCheck() bool {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	return s.progress.successionNumber < s.options.SuccessionNumber || s.progress.clusterID != s.options.ClusterID
-}
-
-func (s *Store) getAppliedRanges() appliedRanges {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	return s.progress.applied
 }
 
 // rejectLost lists the writes of applied that are above markSequence.
@@ -53,25 +47,30 @@ func (s *Store) rejectLost(applied appliedRange, markSequence uint64) error {
 	if err := disk.SyncDirectory(s.options.FS, s.options.Directory); err != nil {
 		return err
 	}
-	s.progress.applied.truncate(applied, markSequence)
+	s.applied.truncate(applied, markSequence)
+	s.progress.appliedChangeCount++
 	return nil
 }
 
 // storeLostPrefixLocked lists the first writes of remainder, as far as one segment has them, or none does.
 func (s *Store) storeLostPrefixLocked(remainder segment) (lastSequence uint64, err error) {
-	for _, stored := range s.rejections { // by an interrupted check
-		if stored.suffix == lostSuffix && stored.contains(remainder.first) {
+	lost := &rejection{segment: remainder, suffix: lostSuffix}
+	for _, stored := range s.rejections { // of an interrupted check, or within a merged range
+		switch {
+		case stored.suffix == foreignSuffix:
+		case stored.contains(remainder.first):
 			return stored.lastSequence, nil
+		case lost.contains(stored.first):
+			lost.lastSequence = stored.first.Sequence - 1
 		}
 	}
-	lost := &rejection{segment: remainder, suffix: lostSuffix}
 	source := s.findResolvedFileLocked(remainder.first)
 	var content []byte
 	switch {
 	case source == nil:
 	case source.contains(remainder.first):
 		lost.lastSequence = min(lost.lastSequence, source.lastSequence)
-		if content, err = s.readFileLocked(source.name); err != nil {
+		if content, err = s.readRecordsLocked(source.name, &lost.segment); err != nil {
 			return 0, err
 		}
 	default:
@@ -89,6 +88,16 @@ func (s *Store) storeLostPrefixLocked(remainder segment) (lastSequence uint64, e
 	}
 	s.addRejectionLocked(lost)
 	return lost.lastSequence, nil
+}
+
+// readRecordsLocked returns a file with only the writes of selected from the file name.
+func (s *Store) readRecordsLocked(name string, selected *segment) (records []byte, _ error) {
+	content, err := s.readFileLocked(name)
+	entries, _ := decodeRecords(content)
+	for _, write := range selected.listWrites(entries, selected.first.Sequence) {
+		records = append(records, encodeRecord(&write, int64(len(records)))...)
+	}
+	return records, err
 }
 
 // findResolvedFileLocked returns the first retained or live segment with position or a later write of its epoch.
@@ -117,21 +126,25 @@ func (s *Store) finishSuccessionCheck() {
 
 // checkSuccession precedes every other upload, which could raise a mark past lost writes.
 func (u *Uploader) checkSuccession(ctx context.Context, name string) error {
-	ranges := u.config.Store.getAppliedRanges()
+	ranges := u.config.Store.cloneAppliedRanges()
 	if name != "" && name != ranges.outbox {
 		ranges = appliedRanges{}
 	}
-	for _, applied := range ranges.list() {
+	for _, group := range ranges.groupByEpoch() {
+		whole := group[0]
+		whole.last = group[len(group)-1].last
 		// A mark does not depend on the cluster ID, and the current one gets every query the same refusal.
 		epoch := queued.Epoch{
-			ClusterID: u.config.ClusterID, Outbox: ranges.outbox, Number: applied.epochNumber, Nonce: applied.nonce,
+			ClusterID: u.config.ClusterID, Outbox: ranges.outbox, Number: whole.epochNumber, Nonce: whole.nonce,
 		}
-		markSequence, err := u.findMark(ctx, epoch, applied)
+		markSequence, err := u.findMark(ctx, epoch, whole)
 		if err != nil {
 			return err
 		}
-		if err := u.config.Store.rejectLost(applied, markSequence); err != nil {
-			return err
+		for _, applied := range group {
+			if err := u.config.Store.rejectLost(applied, markSequence); err != nil {
+				return err
+			}
 		}
 	}
 	u.config.Store.finishSuccessionCheck()

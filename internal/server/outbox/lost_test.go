@@ -119,3 +119,37 @@ func TestMissingEndOfAnEarlierEpochIsRejectedWithoutItsSeal(t *testing.T) {
 	require.Equal(t, map[string]protocol.Code{"": protocol.CodeUnknownOutcome}, f.listRefusals())
 	require.Equal(t, []string{values[0], values[1], "later"}, f.applied)
 }
+
+func TestSuccessionListsNoRejectedWriteAgain(t *testing.T) {
+	for _, clusterVersion := range []version.Protocol{version.V3, version.V4} {
+		f := newFixtureWithVersion(t, clusterVersion)
+		for _, value := range []string{"dismissed", "rejected"} {
+			f.mustQueue("before " + value)
+			require.NoError(t, f.queue(makeFailingAppend(value)))
+		}
+		f.uploadEach("last")
+		require.NoError(t, f.store.Dismiss(queued.Position{EpochNumber: 1, Sequence: 2}))
+		f.startSuccessor(0)
+		f.restartAndCheckMarks()
+		unknown := protocol.CodeUnknownOutcome
+		require.Equal(t, map[string]protocol.Code{
+			"before dismissed": unknown, "before rejected": unknown, "rejected": queued.CodeCompareFailed, "last": unknown,
+		}, f.listRefusals())
+		require.EqualValues(t, 4, f.getStatus().RejectedCount)
+	}
+}
+
+func TestAppliedRangesAreBoundedAndCoverTheLatestEpochs(t *testing.T) {
+	var applied appliedRanges
+	const epochCount, lastSequence = maxAppliedEpochs + 3, 99
+	for number := range uint64(epochCount) {
+		for sequence := uint64(1); sequence <= lastSequence; sequence += 2 {
+			applied.add(&queued.Epoch{Outbox: "truck", Number: number + 1}, sequence, sequence)
+		}
+	}
+	require.Len(t, applied.ranges, maxAppliedRanges)
+	groups := applied.groupByEpoch()
+	require.Len(t, groups, maxAppliedEpochs)
+	require.Equal(t, []appliedRange{{epochNumber: 4, first: 1, last: lastSequence}}, groups[0])
+	require.Len(t, groups[maxAppliedEpochs-1], (lastSequence+1)/2)
+}

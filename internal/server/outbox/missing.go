@@ -33,7 +33,7 @@ func (s *Store) resolveMissingRange(missing *segment, appliedEpoch *queued.Epoch
 		return err
 	}
 	if appliedEpoch != nil {
-		s.progress.applied.add(appliedEpoch, missing.first.Sequence, missing.lastSequence)
+		s.recordAppliedLocked(appliedEpoch, missing.first.Sequence, missing.lastSequence)
 	} else {
 		s.options.Logger.Error("a file of the outbox is missing, so its writes are rejected as unknown",
 			"first_id", missing.first, "last_id", missing.getLastPosition())

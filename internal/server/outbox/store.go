@@ -61,10 +61,11 @@ type progress struct {
 	// logIndex covers every resolved write. It is saved before a rejection or the deletion of a segment, because no
 	// later start uploads such a write again, and so none would learn its index.
 	logIndex uint64
-	// clusterID and successionNumber are those of the cluster which is known to have the writes of applied.
+	// clusterID and successionNumber are those of the cluster which is known to have the applied writes.
 	clusterID        identity.ClusterID
 	successionNumber uint64
-	applied          appliedRanges
+	// appliedChangeCount is not stored. It stands for Store.applied, which is.
+	appliedChangeCount uint64
 	// hasSeenVersion4 means that a leader has signed a result at cluster version 4, so that each later one can too.
 	hasSeenVersion4 bool
 }
@@ -90,6 +91,7 @@ type Store struct {
 	sent          sentState
 	progress      progress
 	savedProgress progress
+	applied       appliedRanges
 	pendingCount  uint64
 	usedBytes     int64
 
@@ -182,14 +184,14 @@ func (s *Store) loadProgress() error {
 	}
 	if decoder.Len() > 0 {
 		decoder.ReadFixed(s.progress.clusterID[:])
-		s.progress.applied = readAppliedRanges(decoder)
+		s.applied = readAppliedRanges(decoder)
 	}
 	if decoder.Len() > 0 {
 		isSameCluster := s.progress.clusterID == s.options.ClusterID &&
 			s.progress.successionNumber == s.options.SuccessionNumber
 		s.progress.hasSeenVersion4 = decoder.ReadBool() && isSameCluster
 	}
-	if s.progress.applied.count == 0 { // nothing can be lost, so no flush must wait for a check
+	if len(s.applied.ranges) == 0 { // nothing can be lost, so no flush must wait for a check
 		s.progress.clusterID, s.progress.successionNumber = s.options.ClusterID, s.options.SuccessionNumber
 	}
 	s.savedProgress = s.progress
@@ -219,7 +221,7 @@ func (s *Store) saveProgressLocked() error {
 	encoded := wire.AppendUint(wire.AppendUint(nil, s.progress.resolved.EpochNumber), s.progress.resolved.Sequence)
 	encoded = wire.AppendUint(wire.AppendUint(encoded, s.progress.highestEpochNumber), s.progress.logIndex)
 	encoded = wire.AppendUint(wire.AppendUint(encoded, s.progress.nonce), s.progress.successionNumber)
-	encoded = s.progress.applied.append(append(encoded, s.progress.clusterID[:]...))
+	encoded = s.applied.append(append(encoded, s.progress.clusterID[:]...))
 	encoded = wire.AppendChecksum(wire.AppendBool(encoded, s.progress.hasSeenVersion4), 0)
 	if err := disk.ReplaceFile(s.options.FS, s.getPath(progressName), encoded); err != nil {
 		return err
@@ -245,7 +247,8 @@ func (s *Store) setLogIndex(logIndex uint64) {
 
 // saveAppliedLocked saves what a start cannot derive from a later rejection.
 func (s *Store) saveAppliedLocked() error {
-	if s.progress.logIndex == s.savedProgress.logIndex && s.progress.applied == s.savedProgress.applied {
+	saved := &s.savedProgress
+	if s.progress.logIndex == saved.logIndex && s.progress.appliedChangeCount == saved.appliedChangeCount {
 		return nil
 	}
 	return s.saveProgressLocked()
@@ -433,7 +436,7 @@ func (s *Store) resolveWrites(writes []queued.Entry) error {
 		}
 		defer s.publishStatusLocked() // before a flush can see the writes resolved
 	} else {
-		s.progress.applied.add(&writes[0].Epoch, first.Sequence, last.Sequence)
+		s.recordAppliedLocked(&writes[0].Epoch, first.Sequence, last.Sequence)
 	}
 	s.advanceLocked(last, writes[0].Epoch.Nonce, writeCount)
 	return nil
