@@ -15,7 +15,7 @@ func TestRestoreComparesAFollowerThatOnlyTheAdminKnows(t *testing.T) {
 	survivor, directory := c.cluster.FindByName("follower-1"), t.TempDir()
 	file := filepath.Join(directory, "file.backup")
 	c.run(0, "backup", file)
-	c.run(0, "wait")
+	c.run(0, "wait", survivor.Name)
 	require.NoError(t, survivor.Stop())
 	c.run(0, "member", "add", "added", "--role=follower", "--address", reserveAddress(t), "--dir", directory)
 	added, _ := c.start("node", "--config", filepath.Join(directory, "added", node.NodeConfigName),

@@ -20,9 +20,9 @@ func killAfterLastPut(t *testing.T, survivorName string, isIdle bool) (commandLi
 	c := startCommandLine(t, devcluster.Options{Voters: 1, Followers: 1})
 	survivor := c.cluster.FindByName(survivorName)
 	c.run(0, "put", "route", "Lyon")
-	c.run(0, "wait")
+	c.run(0, "wait", survivor.Name)
 	c.run(0, "put", "last-key", "Marseille")
-	c.run(0, "wait")
+	c.run(0, "wait", survivor.Name)
 	if isIdle {
 		waitForNodeStatus(t, survivor, func(status node.Status) bool {
 			content, _ := os.ReadFile(filepath.Join(survivor.DataDirectory, "log-end.json"))
@@ -76,7 +76,7 @@ func TestRestoreRefusesAFollowerWhoseLastSectorIsZero(t *testing.T) {
 func TestRestoreStatesThatTheClientHasSeenALaterMemberList(t *testing.T) {
 	c := startCommandLine(t, devcluster.Options{Voters: 1, Followers: 1})
 	survivor := c.cluster.FindByName("follower-1")
-	c.run(0, "wait")
+	c.run(0, "wait", survivor.Name)
 	require.NoError(t, survivor.Stop())
 	var list client.MemberList
 	key := identity.GeneratePrivateKey().Public().String()
