@@ -23,6 +23,8 @@ The only durable state is two marks in the member list, `standby_voter` and `dem
 In the scenario `site-loss`, with a delay of 2 s and a small data set, seven voters ran again 7.2, 7.3, 7.9 and 9.1 s after the loss of site A, on a busy machine. No write failed, and the longest gap
 during the replacement was 11 to 73 ms. Each promotion also takes one reopening of the standby's storage, which was not measured with a large data set.
 
+Later fixes added [a third order](bug-standby-death-stops-writes.md), through a vacant seat, and [a recorded size](bug-voter-list-keeps-standbys.md).
+
 ## Wrong guesses
 
 - **"A disk that changes its role should count as lost."** That looked conservative, and the first version did it. But a recovery quorum omits lost voters. With five voters, two that were demoted long ago

@@ -1,6 +1,9 @@
 package membership
 
-import "fmt"
+import (
+	"fmt"
+	"slices"
+)
 
 // RoleChangeKind is one of the changes by which the leader replaces a voter. Metrics use the values as labels.
 type RoleChangeKind string
@@ -19,6 +22,8 @@ const (
 type RoleChange struct {
 	Kind RoleChangeKind
 	Name string
+	// LeavesVacantSeat, in the demotion of a voter, keeps the size of every quorum until the next promotion.
+	LeavesVacantSeat bool
 }
 
 func (m *Member) mayBeStandby() bool { return m.FeedServer || m.Role == RoleVoter }
@@ -77,6 +82,12 @@ func (m Member) AdoptClusterState(current *Member) Member {
 	return m
 }
 
+// ListVotersWithDemoted returns the voters, the learners and the demoted voters.
+func (l *List) ListVotersWithDemoted() []*Member {
+	demoted := slices.DeleteFunc(l.FilterByRole(RoleFollower), func(follower *Member) bool { return !follower.Demoted })
+	return append(l.FilterByRole(RoleVoter), demoted...)
+}
+
 // listFilledSeats returns the name of the first vacant seat, if any, which a promotion fills.
 func (l *List) listFilledSeats() []string {
 	for _, voter := range l.byRole[RoleVoter] {
@@ -95,6 +106,7 @@ func (l *List) ApplyRoleChange(change RoleChange) (*List, error) {
 	}
 	next := *current
 	var removedNames []string
+	var additions []Member
 	isDemotable := current.IsVoting() && !current.IsVacantSeat() || current.Learner && current.IsCandidate()
 	switch {
 	case change.Kind == AddLearner && current.Role == RoleFollower && current.IsCandidate():
@@ -105,8 +117,11 @@ func (l *List) ApplyRoleChange(change RoleChange) (*List, error) {
 	case change.Kind == Demote && isDemotable:
 		next.Role, next.Learner, next.RaftID = RoleFollower, false, 0
 		next.FeedServer, next.Demoted = next.StandbyVoter, !next.StandbyVoter
+		if change.LeavesVacantSeat && current.IsVoting() {
+			additions = []Member{NewVacantSeat(current)}
+		}
 	default:
 		return nil, fmt.Errorf("the change %s does not apply to the %s %q", change.Kind, current.Role, change.Name)
 	}
-	return l.Edit(removedNames, []Member{next}, nil)
+	return l.Edit(removedNames, []Member{next}, additions)
 }

@@ -30,9 +30,11 @@ func NewVacantSeat(removed *Member) Member {
 }
 
 // IsVacantSeat reports whether m counts toward the size of a quorum, and can never be part of one.
-func (m *Member) IsVacantSeat() bool {
-	suffix := m.Key[len(m.Key)-len(vacantKeySuffix):]
-	return m.Role == RoleVoter && !m.Learner && string(suffix) == vacantKeySuffix
+func (m *Member) IsVacantSeat() bool { return m.IsVoting() && IsVacantKey(m.Key) }
+
+// IsVacantKey reports whether key is a result of NewVacantKey.
+func IsVacantKey(key identity.Key) bool {
+	return string(key[len(key)-len(vacantKeySuffix):]) == vacantKeySuffix
 }
 
 // CountVoters returns the number of voters, without learners.

@@ -208,7 +208,7 @@ func (c Chain) relateLink(link Link, source Source) relation {
 		}
 		// A change at cluster version 1 has no link, and a sender keeps only MaxLinks.
 		// Half of the known voters can bridge either gap.
-		if isNewer && 2*link.countSigners(head.Keys) >= len(head.Keys) {
+		if isNewer && link.isSignedByHalf(head.Keys) {
 			return relationFollows
 		}
 	case source.IsTrusted || index > 0 && link.Previous.Equal(c.links[index-1].Next):

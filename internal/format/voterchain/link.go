@@ -92,9 +92,13 @@ func (l Link) countSigners(keys Keys) (count int) {
 }
 
 // IsComplete reports whether half of the previous voters, rounded up, have signed.
-func (l Link) IsComplete() bool {
-	signerCount := l.countSigners(l.Previous)
-	return signerCount > 0 && 2*signerCount >= len(l.Previous)
+func (l Link) IsComplete() bool { return l.isSignedByHalf(l.Previous) }
+
+// isSignedByHalf does not count a vacant seat. The voter that takes one cannot sign that change, so a majority of
+// the list {a, b, new} may hold only one voter of {a, b, vacant}.
+func (l Link) isSignedByHalf(keys Keys) bool {
+	signerCount, voterCount := l.countSigners(keys), len(slices.DeleteFunc(slices.Clone(keys), membership.IsVacantKey))
+	return signerCount > 0 && 2*signerCount >= voterCount
 }
 
 // Sign adds the signature of privateKey, if that is a previous voter.

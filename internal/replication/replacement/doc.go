@@ -17,7 +17,9 @@
 //
 // A voter is dead once it has acknowledged nothing for the delay. Time in which it works is subtracted, and time
 // without a leader does not count. With six voters or more, the standby catches up as a learner, the dead voter is
-// demoted, and the standby is promoted. With three to five, the standby is promoted first.
+// demoted, and the standby is promoted. With three to five, the standby is promoted first. So it is with six, if only
+// that order keeps the sites balanced. But if the voters that are up would be no majority of the larger list, the
+// standby's failure would stop the cluster. The dead voter then first leaves a vacant seat, which the standby takes.
 //
 //   - Each step is an ordinary voter change, so it needs a verified majority. The cluster must have a retention floor.
 //   - A learner that has not caught up in a minute becomes a follower again, and is not tried for another delay.

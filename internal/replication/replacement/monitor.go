@@ -131,7 +131,8 @@ func (m *Monitor) isUp(member *membership.Member) bool {
 
 func (m *Monitor) planStep(members *membership.List) {
 	holdDeadline, err := kv.ReadReplacementHold(m.config.Store)
-	if err != nil {
+	targetSize, sizeErr := kv.ReadTargetSize(m.config.Store)
+	if err != nil || sizeErr != nil {
 		return // the node reports a failed store, and an install ends the leadership
 	}
 	status := &Status{}
@@ -146,7 +147,7 @@ func (m *Monitor) planStep(members *membership.List) {
 		status.Pause = "the cluster has no retention floor yet"
 	}
 	survey := &Survey{
-		Members: members, Leader: m.config.Self, Health: m.tracker.listHealth(),
+		Members: members, Leader: m.config.Self, Health: m.tracker.listHealth(), TargetSize: targetSize,
 		MayShrink: m.config.Mode == ModeDemote, IsPaused: status.Pause != "",
 	}
 	var next *proposal

@@ -30,6 +30,8 @@ type Survey struct {
 	Members *membership.List
 	Leader  identity.Key
 	Health  map[identity.Key]Health
+	// TargetSize is the result of membership.ComputeTargetSize for Members.
+	TargetSize int
 	// MayShrink permits the demotion of a dead voter that no candidate can replace.
 	MayShrink bool
 	// IsPaused permits only the completion or the reversal of the replacement in progress.
@@ -51,6 +53,10 @@ func newStep(kind membership.RoleChangeKind, member *membership.Member, format s
 type planner struct {
 	*Survey
 	voters []*membership.Member // without learners
+	// exceedsTarget means that a promotion has made the list larger than it should stay.
+	exceedsTarget bool
+	// vacantSeat is the one of voters that the next promotion fills, or nil.
+	vacantSeat *membership.Member
 	// configured holds the voters that an admin has chosen, with the demoted ones and without the standbys.
 	configured []*membership.Member
 	// learner is the candidate that an earlier step has made a learner, or nil. The others are in followers.
@@ -59,7 +65,7 @@ type planner struct {
 }
 
 func newPlanner(survey *Survey) *planner {
-	p := &planner{Survey: survey}
+	p := &planner{Survey: survey, exceedsTarget: survey.Members.ExceedsTargetSize(survey.TargetSize)}
 	for _, member := range listParticipants(survey.Members) {
 		switch {
 		case member.IsVoting():
@@ -69,7 +75,10 @@ func newPlanner(survey *Survey) *planner {
 		default:
 			p.followers = append(p.followers, member)
 		}
-		if !member.StandbyVoter {
+		if member.IsVacantSeat() && p.vacantSeat == nil {
+			p.vacantSeat = member
+		}
+		if member.IsConfiguredVoter() {
 			p.configured = append(p.configured, member)
 		}
 	}
@@ -108,25 +117,71 @@ func (p *planner) selectVoters(health Health) []*membership.Member {
 	})
 }
 
-// hasSurplus reports whether the list is halfway through an exchange. An odd list above the configured size stays:
-// an admin has removed demoted voters, and their standbys remain until new voters are added.
-func (p *planner) hasSurplus() bool { return len(p.voters) > len(p.configured) && len(p.voters)%2 == 0 }
+// hasSurplus reports whether a voter should leave although none takes its seat. Without a target size, an odd list
+// above the configured size stays: an admin has removed demoted voters, and their standbys remain until new voters
+// are added.
+func (p *planner) hasSurplus() bool { return p.exceedsTarget || p.isMidExchange() }
+
+// isMidExchange reports whether the list is an even one between two odd ones, both above the configured size or at it.
+// It is one too small if a learner is about to be promoted. Otherwise it is one too large, and its target size may be
+// missing, because a leader of version 3 records none.
+func (p *planner) isMidExchange() bool {
+	return !p.exceedsTarget && p.vacantSeat == nil && len(p.voters) > len(p.configured) && len(p.voters)%2 == 0
+}
+
+// countSeatedVoters returns the number of voters without the vacant seat.
+func (p *planner) countSeatedVoters() int {
+	if p.vacantSeat != nil {
+		return len(p.voters) - 1
+	}
+	return len(p.voters)
+}
 
 // hasOpenSeat reports whether candidate may get a vote although no voter leaves.
 func (p *planner) hasOpenSeat(candidate *membership.Member) bool {
-	isOpen := len(p.voters) < len(p.configured) || p.hasSurplus()
-	return isOpen && p.keepsSitesBalanced(nil, candidate)
+	isOpen := p.countSeatedVoters() < len(p.configured) || p.isMidExchange() || p.vacantSeat != nil && candidate.Learner
+	return isOpen && p.keepsSitesBalanced(p.vacantSeat, candidate)
 }
 
-// demotesFirst reports whether an exchange passes through the next smaller list, and not the next larger one.
-func (p *planner) demotesFirst() bool { return len(p.voters) > minShrunkCount }
+// exchangeOrder is the list through which an exchange passes.
+type exchangeOrder uint8
+
+const (
+	orderNone exchangeOrder = iota
+	// orderDemoteFirst passes through the next smaller list.
+	orderDemoteFirst
+	// orderPromoteFirst passes through the next larger list.
+	orderPromoteFirst
+	// orderVacateFirst passes through a list of the same size with a vacant seat.
+	orderVacateFirst
+)
+
+// selectOrder returns orderNone if candidate cannot replace outgoing with the sites balanced at each step.
+func (p *planner) selectOrder(outgoing, candidate *membership.Member) exchangeOrder {
+	// With one more voter, a list that has no vote to spare would need the candidate's, also to end the exchange.
+	needsCandidateVote := 2*len(p.selectVoters(HealthUp)) <= len(p.voters)+1
+	switch {
+	case !p.keepsSitesBalanced(outgoing, candidate):
+		return orderNone
+	case outgoing == p.vacantSeat:
+		return orderPromoteFirst
+	case len(p.voters) > minShrunkCount && p.keepsSitesBalanced(outgoing, nil):
+		return orderDemoteFirst
+	case needsCandidateVote && p.Health[outgoing.Key] == HealthDead && len(p.voters) <= minShrunkCount:
+		return orderVacateFirst
+	case len(p.voters) <= minShrunkCount+1 && p.keepsSitesBalanced(nil, candidate):
+		return orderPromoteFirst
+	default:
+		return orderNone
+	}
+}
 
 // planCandidate begins an exchange, or fills an open seat.
 func (p *planner) planCandidate() *Step {
 	for _, candidate := range p.rankCandidates() {
 		if p.hasOpenSeat(candidate) {
 			return newStep(membership.AddLearner, candidate, "only %d of %d voters are left",
-				len(p.voters), len(p.configured))
+				p.countSeatedVoters(), len(p.configured))
 		}
 		if outgoing := p.findOutgoing(candidate); outgoing != nil {
 			return newStep(membership.AddLearner, candidate, "it will replace %s, which %s",
@@ -141,7 +196,7 @@ func (p *planner) planLearner() *Step {
 	learner := p.learner
 	isOpen := p.hasOpenSeat(learner)
 	outgoing := p.findOutgoing(learner)
-	isUndecided := !p.IsPaused && learner.Demoted && len(p.selectVoters(HealthDown)) > 0
+	isUndecided := !p.IsPaused && learner.Demoted && p.vacantSeat == nil && len(p.selectVoters(HealthDown)) > 0
 	switch {
 	case p.Health[learner.Key] == HealthDead:
 		return newStep(membership.Demote, learner, "it has not caught up as a learner")
@@ -153,17 +208,26 @@ func (p *planner) planLearner() *Step {
 		return newStep(membership.Promote, learner, "it has caught up, and a seat is open")
 	case outgoing == nil:
 		return nil
-	case p.demotesFirst():
-		return newStep(membership.Demote, outgoing, "it %s, and %s replaces it", p.describeOutgoing(outgoing), learner.Name)
 	default:
-		return newStep(membership.Promote, learner, "it replaces %s, which %s", outgoing.Name, p.describeOutgoing(outgoing))
+		return p.planExchange(outgoing, learner)
 	}
 }
 
-// planSurplus ends an exchange that began with the promotion.
+// planExchange returns the first of the two steps by which learner replaces outgoing.
+func (p *planner) planExchange(outgoing, learner *membership.Member) *Step {
+	order, cause := p.selectOrder(outgoing, learner), p.describeOutgoing(outgoing)
+	if order == orderPromoteFirst {
+		return newStep(membership.Promote, learner, "it replaces %s, which %s", outgoing.Name, cause)
+	}
+	step := newStep(membership.Demote, outgoing, "it %s, and %s replaces it", cause, learner.Name)
+	step.LeavesVacantSeat = order == orderVacateFirst
+	return step
+}
+
+// planSurplus ends an exchange that began with the promotion, or returns a standby's seat to an admin's new voter.
 func (p *planner) planSurplus() *Step {
 	for _, voter := range p.rankOutgoing(true) {
-		if p.keepsSitesBalanced(voter, nil) {
+		if !voter.IsVacantSeat() && p.keepsSitesBalanced(voter, nil) {
 			return newStep(membership.Demote, voter, "it %s, and another voter has its seat", p.describeOutgoing(voter))
 		}
 	}
@@ -188,11 +252,8 @@ func (p *planner) findOutgoing(candidate *membership.Member) *membership.Member 
 		return nil
 	}
 	for _, voter := range p.rankOutgoing(candidate.Demoted) {
-		isFirstStepBalanced := p.keepsSitesBalanced(nil, candidate)
-		if p.demotesFirst() {
-			isFirstStepBalanced = p.keepsSitesBalanced(voter, nil)
-		}
-		if isFirstStepBalanced && p.keepsSitesBalanced(voter, candidate) {
+		isReplaceable := p.vacantSeat == nil || voter == p.vacantSeat
+		if isReplaceable && p.selectOrder(voter, candidate) != orderNone {
 			return voter
 		}
 	}

@@ -12,8 +12,22 @@ import (
 	"github.com/delvane/peerlog/internal/format/membership"
 )
 
+// listState is the replicated input of the planner.
+type listState struct {
+	*membership.List
+	targetSize int
+}
+
+// change returns the state after the member change to next, as the evaluator records it.
+func (s listState) change(t testing.TB) func(next *membership.List, err error) listState {
+	return func(next *membership.List, err error) listState {
+		require.NoError(t, err)
+		return listState{List: next, targetSize: membership.ComputeTargetSize(s.List, next, s.targetSize)}
+	}
+}
+
 // newList has a voter for each letter of voterSites, named like A1, and a standby for each of standbySites, like b1.
-func newList(t testing.TB, voterSites, standbySites string) *membership.List {
+func newList(t testing.TB, voterSites, standbySites string) listState {
 	var members []membership.Member
 	counts := map[rune]int{}
 	for index, letter := range voterSites + strings.ToLower(standbySites) {
@@ -29,14 +43,15 @@ func newList(t testing.TB, voterSites, standbySites string) *membership.List {
 	}
 	list, err := membership.NewList(members)
 	require.NoError(t, err)
-	return list
+	return listState{List: list}
 }
 
 // newSurvey has every member up, except those that a name in deadNames or downNames matches.
-func newSurvey(list *membership.List, deadNames, downNames string) *Survey {
-	survey := &Survey{Members: list, Health: map[identity.Key]Health{}, MayShrink: true}
+func newSurvey(list listState, deadNames, downNames string) *Survey {
+	survey := &Survey{Members: list.List, TargetSize: list.targetSize, Health: map[identity.Key]Health{}, MayShrink: true}
 	for member := range list.All() {
 		switch {
+		case member.IsVacantSeat():
 		case strings.Contains(deadNames, member.Name) && member.Role == membership.RoleVoter:
 			survey.Health[member.Key] = HealthDead
 		case !strings.Contains(deadNames+downNames, member.Name):
@@ -51,27 +66,30 @@ var stepSigns = map[membership.RoleChangeKind]string{
 }
 
 // applyPlan applies at most limit steps. It returns the list, and each step as a sign and a name.
+// The sign _ is a demotion that leaves a vacant seat.
 func applyPlan(
-	t testing.TB, list *membership.List, limit int, buildSurvey func(*membership.List) *Survey,
-) (*membership.List, string) {
+	t testing.TB, list listState, limit int, buildSurvey func(listState) *Survey,
+) (listState, string) {
 	var steps []string
 	for range limit {
 		step := Plan(buildSurvey(list))
 		if step == nil {
 			break
 		}
-		var err error
-		list, err = list.ApplyRoleChange(step.RoleChange)
-		require.NoError(t, err)
-		steps = append(steps, stepSigns[step.Kind]+step.Name)
+		list = list.change(t)(list.ApplyRoleChange(step.RoleChange))
+		if step.LeavesVacantSeat {
+			steps = append(steps, "_"+step.Name)
+		} else {
+			steps = append(steps, stepSigns[step.Kind]+step.Name)
+		}
 	}
 	return list, strings.Join(steps, " ")
 }
 
 const maxStepCount = 30
 
-func settle(t testing.TB, list *membership.List, deadNames, downNames string) (*membership.List, string) {
-	return applyPlan(t, list, maxStepCount, func(list *membership.List) *Survey {
+func settle(t testing.TB, list listState, deadNames, downNames string) (listState, string) {
+	return applyPlan(t, list, maxStepCount, func(list listState) *Survey {
 		return newSurvey(list, deadNames, downNames)
 	})
 }
@@ -93,7 +111,11 @@ func TestReplacementAndReturn(t *testing.T) {
 		{"AAAABBC", "B", "A1", "?b1 -A1 +b1", "?A1 -b1 +A1"},
 		{"AABBC", "C", "A1", "?c1 +c1 -A1", "?A1 +A1 -c1"},
 		{"AABBC", "", "A1 A2", "", ""},
-		{"ABC", "B", "A1", "?b1 +b1 -A1", "?A1 +A1 -b1"},
+		{"AABBC", "BC", "A1 A2", "?c1 _A1 +c1 ?b1 +b1 -A2", "?A1 +A1 -b1 ?A2 +A2 -c1"},
+		{"ABC", "B", "A1", "?b1 _A1 +b1", "?A1 +A1 -b1"},
+		{"AABC", "B", "A1", "?b1 +b1 -A1", "?A1 +A1 -b1"},
+		// The five voters without B1 would give A a majority.
+		{"AAABBC", "C", "B1", "?c1 +c1 -B1", "?B1 +B1 -c1"},
 		{"ABC", "", "A1", "", ""},
 		{"AB", "B", "A1", "", ""},
 		{"AAABBCC", "BC", "A1 A2 A3 B1", "", ""},
@@ -130,10 +152,10 @@ func TestInterruptedExchange(t *testing.T) {
 		"the standby dies while it has the vote": {"AAABBCC", 3, "B1 b1", "", false, "-b1"},
 	} {
 		t.Run(name, func(t *testing.T) {
-			list, _ := applyPlan(t, newList(t, test.voters, "B"), test.stepCount, func(list *membership.List) *Survey {
+			list, _ := applyPlan(t, newList(t, test.voters, "B"), test.stepCount, func(list listState) *Survey {
 				return newSurvey(list, "B1", "")
 			})
-			_, steps := applyPlan(t, list, maxStepCount, func(list *membership.List) *Survey {
+			_, steps := applyPlan(t, list, maxStepCount, func(list listState) *Survey {
 				survey := newSurvey(list, test.dead, test.down)
 				survey.IsPaused = test.isPaused
 				return survey
@@ -143,26 +165,43 @@ func TestInterruptedExchange(t *testing.T) {
 	}
 }
 
+func (s listState) addVoter(t testing.TB, index int) listState {
+	added := membership.Member{
+		Name: fmt.Sprint("D", index), Key: identity.Key{0, byte(index + 1)}, Role: membership.RoleVoter, Site: "D",
+	}
+	return s.change(t)(s.Edit(nil, nil, []membership.Member{added}))
+}
+
 func TestStandbysStayUntilNewVotersReplaceRemovedOnes(t *testing.T) {
 	list, _ := settle(t, newList(t, "AAABBCC", "BBC"), "A1 A2 A3", "")
-	list, err := list.Edit([]string{"A1", "A2", "A3"}, nil, nil)
-	require.NoError(t, err)
+	list = list.change(t)(list.Edit([]string{"A1", "A2", "A3"}, nil, nil))
 	list, steps := settle(t, list, "", "")
 	require.Empty(t, steps)
 	for index, expected := range []string{"-b1", "-b2", "-c1"} {
-		added := membership.Member{
-			Name: fmt.Sprint("D", index), Key: identity.Key{0, byte(index + 1)}, Role: membership.RoleVoter, Site: "D",
-		}
-		list, err = list.Edit(nil, nil, []membership.Member{added})
-		require.NoError(t, err)
-		list, steps = settle(t, list, "", "")
+		list, steps = settle(t, list.addVoter(t, index), "", "")
 		require.Equal(t, expected, steps)
 	}
 }
 
+func TestStandbysLeaveForNewVotersThatArePromotedBetweenTwoPlans(t *testing.T) {
+	list, _ := settle(t, newList(t, "AAABBCC", "BBC"), "A1 A2 A3", "")
+	list = list.change(t)(list.Edit([]string{"A1", "A2", "A3"}, nil, nil))
+	list, steps := settle(t, list.addVoter(t, 0).addVoter(t, 1), "", "")
+	require.Equal(t, "-b1 -b2", steps)
+	require.Zero(t, list.targetSize)
+}
+
+func TestSurplusWithoutATargetSizeLeavesAnEvenList(t *testing.T) {
+	list, _ := applyPlan(t, newList(t, "AABBC", "C"), 2, func(list listState) *Survey { return newSurvey(list, "A1", "") })
+	list, steps := settle(t, listState{List: list.List}, "A1", "")
+	require.Equal(t, "-A1", steps)
+	_, steps = settle(t, listState{List: list.List, targetSize: 5}, "A1", "")
+	require.Empty(t, steps, "a leader of version 3 deletes no target size")
+}
+
 func TestLeaderIsTheLastStandbyOfItsSiteToLeave(t *testing.T) {
 	list, _ := settle(t, newList(t, "AAABBCC", "BB"), "B1 B2", "")
-	_, steps := applyPlan(t, list, maxStepCount, func(list *membership.List) *Survey {
+	_, steps := applyPlan(t, list, maxStepCount, func(list listState) *Survey {
 		survey := newSurvey(list, "", "")
 		survey.Leader = list.FindByName("b1").Key
 		return survey
@@ -170,7 +209,8 @@ func TestLeaderIsTheLastStandbyOfItsSiteToLeave(t *testing.T) {
 	require.Equal(t, "?B1 -b2 +B1 ?B2 -b1 +B2", steps)
 }
 
-func formatRoles(list *membership.List) (text string) {
+func formatRoles(list listState) (text string) {
+	text = fmt.Sprintf("target=%d ", list.targetSize)
 	for member := range list.All() {
 		text += member.Name + "=" + member.FormatRole() + " "
 	}
@@ -178,8 +218,8 @@ func formatRoles(list *membership.List) (text string) {
 }
 
 // visitSurveys calls visit for every health of the members of list, with and without a pause.
-func visitSurveys(list *membership.List, visit func(*Survey)) {
-	survey := &Survey{Members: list, Health: map[identity.Key]Health{}, MayShrink: true}
+func visitSurveys(list listState, visit func(*Survey)) {
+	survey := &Survey{Members: list.List, TargetSize: list.targetSize, Health: map[identity.Key]Health{}, MayShrink: true}
 	var assignHealth func(members []membership.Member, failedCount int)
 	assignHealth = func(members []membership.Member, failedCount int) {
 		if len(members) == 0 {
@@ -190,6 +230,9 @@ func visitSurveys(list *membership.List, visit func(*Survey)) {
 		}
 		member := &members[0]
 		for _, health := range []Health{HealthUp, HealthDown, HealthDead} {
+			if member.IsVacantSeat() && health == HealthUp {
+				continue
+			}
 			count := failedCount
 			if member.IsVoting() && health != HealthUp {
 				count++
@@ -219,12 +262,22 @@ func checkStep(configured *membership.List, survey *Survey, step *Step, next *me
 	}
 	size, current := configured.CountVoters(), survey.Members
 	changed := current.FindByName(step.Name)
+	upCount, hasDeadVoter := 0, false
+	for _, voter := range current.FilterByRole(membership.RoleVoter) {
+		if voter.IsVoting() && survey.Health[voter.Key] == HealthUp {
+			upCount++
+		}
+		hasDeadVoter = hasDeadVoter || voter.IsVoting() && !isLiving(voter)
+	}
 	losesVote := step.Kind == membership.Demote && changed.IsVoting()
 	switch count := next.CountVoters(); {
-	case count < min(size, minShrunkCount) || count > max(size, min(size+1, minShrunkCount+1)):
+	case count < min(size, minShrunkCount) || count > max(size, min(size+1, minShrunkCount+2)):
 		return fmt.Errorf("the list has %d voters", count)
 	case next.CountByRole(membership.RoleVoter) > count+1:
 		return fmt.Errorf("the list has several learners")
+	case step.Kind == membership.Promote && count > current.CountVoters() && count > size && hasDeadVoter &&
+		size <= minShrunkCount && 2*upCount <= count:
+		return fmt.Errorf("the list needs the vote of the new voter, also to demote a dead one")
 	case losesVote && isLiving(changed) && (!changed.StandbyVoter || len(countSites(current, isDown)) > 0):
 		return fmt.Errorf("it demotes a voter that is needed")
 	case survey.IsPaused && !changed.Learner && (!losesVote || current.CountVoters() <= size):
@@ -243,7 +296,9 @@ func checkStep(configured *membership.List, survey *Survey, step *Step, next *me
 
 // The health may change arbitrarily between two steps, which covers every flap, partition and change of the leader.
 func TestEveryReachableListKeepsThePromises(t *testing.T) {
-	for _, layout := range [][2]string{{"ABC", "ABC"}, {"AABBC", "BC"}, {"AABBCC", "A"}, {"AAABBCC", "B"}} {
+	for _, layout := range [][2]string{
+		{"ABC", "ABC"}, {"AABC", "BC"}, {"AABBC", "BC"}, {"AABBCC", "A"}, {"AAABBC", "C"}, {"AAABBCC", "B"},
+	} {
 		t.Run(layout[0]+"+"+layout[1], func(t *testing.T) {
 			t.Parallel()
 			searchLists(t, newList(t, layout[0], layout[1]))
@@ -251,31 +306,29 @@ func TestEveryReachableListKeepsThePromises(t *testing.T) {
 	}
 }
 
-func searchLists(t *testing.T, configured *membership.List) {
+func searchLists(t *testing.T, configured listState) {
 	isVisited := map[string]bool{formatRoles(configured): true}
 	surveyCount := 0
-	for queue := []*membership.List{configured}; len(queue) > 0; queue = queue[1:] {
+	for queue := []listState{configured}; len(queue) > 0; queue = queue[1:] {
 		current := queue[0]
 		restored, steps := settle(t, current, "", "")
 		require.Equal(t, formatRoles(configured), formatRoles(restored), "from %s by %s", formatRoles(current), steps)
-		successors := map[membership.RoleChange]*membership.List{}
+		successors := map[membership.RoleChange]listState{}
 		visitSurveys(current, func(survey *Survey) {
 			surveyCount++
 			step := Plan(survey)
 			if step == nil {
 				return
 			}
-			next := successors[step.RoleChange]
-			if next == nil {
-				var err error
-				next, err = current.ApplyRoleChange(step.RoleChange)
-				require.NoError(t, err)
+			next, isKnown := successors[step.RoleChange]
+			if !isKnown {
+				next = current.change(t)(current.ApplyRoleChange(step.RoleChange))
 				successors[step.RoleChange] = next
 				if !isVisited[formatRoles(next)] {
 					isVisited[formatRoles(next)], queue = true, append(queue, next)
 				}
 			}
-			if err := checkStep(configured, survey, step, next); err != nil {
+			if err := checkStep(configured.List, survey, step, next.List); err != nil {
 				t.Fatalf("%+v from %s with %v: %v", step, formatRoles(current), survey.Health, err)
 			}
 		})

@@ -59,7 +59,7 @@ func TestHealthOverTime(t *testing.T) {
 
 func TestFailedLearnerWaitsForTheWholeDelay(t *testing.T) {
 	tracked := tracker{delay: DefaultDelay}
-	list := newList(t, "ABC", "B")
+	list := newList(t, "ABC", "B").List
 	key := list.FindByName("b1").Key
 	addSample := func(duration time.Duration, isUp bool) Health {
 		tracked.addSample(sample{

@@ -57,10 +57,9 @@ func (e *Evaluator) changeMembers(change *protocol.MemberChange) (*membership.Li
 	if err != nil {
 		return nil, protocol.Errorf(protocol.CodeMembershipRefused, "%v", err)
 	}
-	if err := e.logVoterChange(next); err != nil {
+	if err := e.logMembers(next); err != nil {
 		return nil, err
 	}
-	e.members, e.newMembers = next, next
 	return next, nil
 }
 

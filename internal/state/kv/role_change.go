@@ -56,11 +56,35 @@ func (e *Evaluator) applyRoleChange(change membership.RoleChange) error {
 	if _, err := keepVoterCount(e.members, next, false); err != nil {
 		return err
 	}
-	if err := e.logVoterChange(next); err != nil {
+	return e.logMembers(next)
+}
+
+// logMembers adds next, which has passed every check, to the batch. It leaves the batch unchanged after an error.
+func (e *Evaluator) logMembers(next *membership.List) error {
+	targetSize, err := readTargetSize(e.overlay)
+	if err == nil {
+		err = e.logVoterChange(next)
+	}
+	if err != nil {
 		return err
+	}
+	switch nextSize := membership.ComputeTargetSize(e.members, next, targetSize); nextSize {
+	case targetSize:
+	case 0:
+		e.deleteSystem([]byte{tagTargetSize})
+	default:
+		e.putSystemNumber(uint64(nextSize), tagTargetSize)
 	}
 	e.members, e.newMembers = next, next
 	return nil
+}
+
+// ReadTargetSize returns the result of membership.ComputeTargetSize for the applied member list.
+func ReadTargetSize(state State) (int, error) { return readTargetSize(state) }
+
+func readTargetSize(source view) (int, error) {
+	size, err := readSystemNumber(source, tagTargetSize)
+	return int(size), err
 }
 
 func (e *Evaluator) isPromotable(learner *membership.Member) bool {

@@ -61,6 +61,7 @@ import (
 //	'S' Raft ID                the voter's last start, which only package consensus reads and writes
 //	'B' raft index             the term of an entry next to a recovery election, as package record encodes it
 //	'A'                        the Unix time in ms until which an admin holds the replacement of voters
+//	'z'                        the target size of the voter list while it has a surplus; see package membership
 //	'R'                        the retention policy, as package store encodes it
 //	'W'                        the registered archives, as package store encodes them
 //	'V'                        the cluster version, as package store encodes it
@@ -83,6 +84,7 @@ const (
 	tagSuccession      = 'H'
 	tagLongestLockTTL  = 'm'
 	tagReplacementHold = 'A'
+	tagTargetSize      = 'z'
 
 	tagLeaseTransfer = 'E'
 	tagFirstKey      = 'O'

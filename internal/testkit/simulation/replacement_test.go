@@ -156,7 +156,7 @@ func TestLostSiteShrinksToFiveWithoutStandbys(t *testing.T) {
 	})
 }
 
-func TestSmallListsPromoteBeforeTheyDemote(t *testing.T) {
+func TestSmallListsKeepTheirSizeThroughAnExchange(t *testing.T) {
 	for voterCount, lists := range map[int][2]string{3: {"13s", "123"}, 5: {"1345s", "12345"}} {
 		t.Run(fmt.Sprint(voterCount), func(t *testing.T) {
 			runReplacementScript(t, voterCount, "B", func(t *testing.T, c *cluster) {

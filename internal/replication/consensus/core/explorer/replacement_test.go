@@ -2,6 +2,7 @@ package explorer
 
 import (
 	"math/rand/v2"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -57,8 +58,27 @@ func (w *world) planReplacement(leader *coretest.Voter, dead voterSet) {
 		if err != nil {
 			panic(err)
 		}
+		if step.LeavesVacantSeat {
+			if next = w.registerVacantSeat(next); next == nil {
+				return
+			}
+		}
 		leader.Propose("", next, func(error) {})
 	}
+}
+
+// registerVacantSeat returns list with a vacant seat that the world knows, or nil if the world has no ID left.
+func (w *world) registerVacantSeat(list *membership.List) *membership.List {
+	if len(w.Voters) == maxVoterID {
+		return nil
+	}
+	members := slices.Clone(list.Members())
+	members[slices.IndexFunc(members, isVacantSeat)].Key = w.AddVacantSeat().Key
+	registered, err := list.Replace(members)
+	if err != nil {
+		panic(err)
+	}
+	return registered.WithVersion(list.Version())
 }
 
 const siteLossRoundCount = 2
