@@ -179,6 +179,7 @@ An entry describes the code of its time, and names any later entry that has repl
 ### Consensus and recovery
 
 - [A restore kept an adopted lock on a small lease](bug-adoption-erases-joined-mark.md)
+- [A voter with a gap in its log crashed when it was demoted](bug-demoted-voter-crashes-in-backfill.md)
 - [One empty disk after a voter removal lost acknowledged writes](bug-empty-disk-after-removal.md)
 - [`--force-recovery` ended too late or too early](bug-force-flag-lifetime.md)
 - [Founders of a grown cluster started a second history](bug-founder-starts-second-history.md)
@@ -226,11 +227,14 @@ An entry describes the code of its time, and names any later entry that has repl
 - [A slow leader stayed the leader](bug-slow-leader.md)
 - [Healthy nodes installed a lost history, or exited in place of its holder](bug-snapshot-of-lost-history.md)
 - [Voter changes counted voters with stalled storage](bug-stalled-voter-in-quorum.md)
+- [A standby that died during an exchange stopped the writes](bug-standby-death-stops-writes.md)
 - [A starved leader took its links for full](bug-starvation-taken-for-congestion.md)
 - [`recover --supersede` said that no write was lost](bug-supersede-denies-loss.md)
 - [`recover` took a node that was adopting a succession for an absent one](bug-survey-misses-adopting-node.md)
 - [Two old disks and a partition lose writes](bug-two-old-disks.md)
+- [A death just after a vacant seat was filled blocked every voter change](bug-vacant-seat-blocks-voter-changes.md)
 - [A voter change was refused just after the voters had started](bug-voter-change-refused-after-start.md)
+- [The voter list did not return to its configured form](bug-voter-list-keeps-standbys.md)
 - [A majority does not resume if its last voter returns over 128 kbit/s](bug-voter-on-truck-link.md)
 
 ### The write path
@@ -709,6 +713,7 @@ An entry describes the code of its time, and names any later entry that has repl
 - [A closed listener kept its port](bug-closed-listener-keeps-port.md)
 - [One `member update` undid a concurrent one](bug-concurrent-member-update.md)
 - [A removed or newly added `node` broke a client's reads](bug-configured-node-name.md)
+- [The demotion of the voter with `hold_cluster_version` ended the rollback](bug-demotion-ends-version-hold.md)
 - [`deploy.sh --replace-data` left a dangling link](bug-deploy-dangling-link.md)
 - [`deploy.sh --replace-data` mishandled two layouts](bug-deploy-data-layouts.md)
 - [The deploy scripts overwrote private keys, and rolled a restored cluster back](bug-deploy-destroys-keys-and-data.md)

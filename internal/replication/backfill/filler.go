@@ -242,7 +242,8 @@ func (f *Filler) queryGapRanges(ctx context.Context, gap store.Gap) (*plan, erro
 
 // choosePreferredSource returns zero on a voter with no source yet. The nearest voter then answers first.
 func (f *Filler) choosePreferredSource(members *membership.List, self *membership.Member) identity.Key {
-	if self.Role != membership.RoleVoter {
+	// A voter applies its own demotion before it restarts as a follower, and has no upstream until then.
+	if self.Role != membership.RoleVoter && f.config.GetUpstream != nil {
 		return f.config.GetUpstream()
 	}
 	if source := members.FindByKey(f.lastSource); source == nil || source.Role != membership.RoleVoter {
