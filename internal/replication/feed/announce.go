@@ -12,6 +12,8 @@ const (
 	announcementInterval = 30 * time.Millisecond
 	// A paused child counts as behind if it reports an index more than pausedBehindAfter after this node had it.
 	pausedBehindAfter = 2*pingInterval + behindAfter
+	// maxPullStaleness is the staleness up to which a node that receives new entries accepts pulls.
+	maxPullStaleness = 10 * time.Second
 )
 
 // A load counts the copies of the log that an uplink carries.
@@ -35,8 +37,7 @@ func (s *sender) setLoad(load int) (otherLoad int) {
 // checkPull returns why a neighbor with role may not pull while the other streams have otherLoad.
 func (s *Server) checkPull(role membership.Role, otherLoad int) *refusal {
 	switch maxLoad := s.getLimits().followerCount; {
-	case !s.config.IsServing() || s.isStale():
-		// A forced recovery may have replaced the history of a stale node, and only an upstream can tell it so.
+	case !s.config.IsServing() || s.mayHaveReplacedHistory():
 		return newRefusal(refusedUnavailable, "the neighbor cannot confirm that it is current")
 	case s.getAvoidedLeader() == s.config.Transport.Self():
 		return newRefusal(refusedUnavailable, "the neighbor is the leader")
@@ -44,6 +45,13 @@ func (s *Server) checkPull(role membership.Role, otherLoad int) *refusal {
 		return newRefusal(refusedFull, "the neighbor's load is %d, above max_children of %d", otherLoad, maxLoad)
 	}
 	return nil
+}
+
+// mayHaveReplacedHistory reports whether a forced recovery may have replaced this node's history, which only an upstream
+// can tell it. A replaced history has no new entries. After a delay on its link, a node has those from a neighbor
+// seconds before its upstream has confirmed them.
+func (s *Server) mayHaveReplacedHistory() bool {
+	return s.isStale() && (s.freshness.getStaleness() > maxPullStaleness || !s.origin.isReceivingNewEntries())
 }
 
 // isLeafStandby reports whether the stream announces only the entries with changes for its leaf. The leaf's upstream

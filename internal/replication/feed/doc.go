@@ -112,7 +112,8 @@
 //   - If its source has nothing more, and another had more 100 ms ago, the follower pulls from the one with the highest
 //     index that has spare bandwidth, or else the least loaded one that is current. This covers a dead or slow node
 //     anywhere above it.
-//   - If its source has more, but has sent nothing for 300 ms, the follower does the same.
+//   - If its source has more, but has sent nothing for 300 ms while another was not silent, the follower does the
+//     same.
 //   - If it is 400 ms or more behind, and a current neighbor has less load than its source, the follower takes the
 //     backlog from that neighbor.
 //   - If for 500 ms it waits for a backlog that arrives at under half of its best rate so far, or shrinks by less than
@@ -123,7 +124,8 @@
 //
 //   - A node other than a feed server has at most 12 neighbors. It accepts a pull while it sends at most max_children
 //     other copies of the log, where a backlog counts as three.
-//   - A node that leads, or cannot confirm that it is current, accepts no pull.
+//   - A node that leads accepts no pull. Nor does a stale one, unless it receives new entries without lag and its
+//     staleness is at most 10 s.
 //   - A pull names the index and term of the follower's last entry, so two histories are never joined.
 //   - Snapshots, linearizable reads and the staleness bound always use the upstream. While a follower has none, its
 //     data stays current but its reported staleness grows.

@@ -24,6 +24,8 @@ type origin interface {
 	isFedThroughRelay() bool
 	// isLagging reports whether a neighbor is so far ahead that this node's children miss their lag target.
 	isLagging() bool
+	// isReceivingNewEntries reports whether entries arrive as they commit.
+	isReceivingNewEntries() bool
 	// mayBeRemoved reports whether a voter has refused this node's key.
 	mayBeRemoved() bool
 	requestReadIndex(ctx context.Context) (raftIndex uint64, err error)
@@ -38,6 +40,7 @@ func (voterOrigin) getDepth() int                      { return 0 }
 func (o voterOrigin) getLeader() identity.Key          { return o.config.GetLeader() }
 func (voterOrigin) isFedThroughRelay() bool            { return false }
 func (voterOrigin) isLagging() bool                    { return false }
+func (voterOrigin) isReceivingNewEntries() bool        { return false }
 func (voterOrigin) mayBeRemoved() bool                 { return false }
 func (voterOrigin) excludeCycle(context.Context) error { return nil }
 
@@ -74,6 +77,10 @@ func (o followerOrigin) isFedThroughRelay() bool { return o.receiver.getPath().i
 
 func (o followerOrigin) isLagging() bool {
 	return o.receiver.sources.isBehindSource(o.receiver.replica.store.Position())
+}
+
+func (o followerOrigin) isReceivingNewEntries() bool {
+	return time.Since(loadOrZero(&o.receiver.sources.entriesTime)) < heartbeatInterval && !o.isLagging()
 }
 
 func (o followerOrigin) requestReadIndex(ctx context.Context) (uint64, error) {

@@ -107,6 +107,8 @@ type sourceSelector struct {
 	movesBacklog bool
 	// newestPosition is the announced one with the latest cluster time. It is replaced under mutex.
 	newestPosition atomic.Pointer[store.Position]
+	// entriesTime is when any source last delivered entries.
+	entriesTime atomic.Pointer[time.Time]
 
 	mutex     sync.Mutex
 	upstream  *source // nil while the node searches
@@ -185,6 +187,7 @@ func (s *sourceSelector) observeEntries(from *source, lastIndex uint64, now time
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	from.receivedIndex = lastIndex
+	s.entriesTime.Store(&now)
 	from.announced.isAvailable = from.announced.isAvailable || from == s.upstream
 	from.recordIndex(max(lastIndex, from.announced.raftIndex), now)
 	s.storeNewestPositionLocked()
@@ -323,7 +326,7 @@ func (s *sourceSelector) chooseSourceLocked(position store.Position, now time.Ti
 	if !isUpstreamCurrent || appliedIndex < dueIndex {
 		s.returnTime = now.Add(returnDelay)
 	}
-	hadMore := func(candidate *source) bool { return candidate.getDueIndex(now) > appliedIndex }
+	canReplace := func(candidate *source) bool { return s.canReplaceLocked(candidate, appliedIndex, now) }
 	switch {
 	case selected != s.upstream && !now.Before(s.returnTime):
 		return s.upstream
@@ -331,7 +334,7 @@ func (s *sourceSelector) chooseSourceLocked(position store.Position, now time.Ti
 		return cmp.Or(selected, s.upstream)
 	case selected == nil:
 		return alternatives[0]
-	case s.isStalledLocked(appliedIndex, now) && slices.ContainsFunc(alternatives, hadMore):
+	case slices.ContainsFunc(alternatives, canReplace):
 		return chooseReplacement(alternatives, position)
 	case !s.movesBacklog:
 		return selected
@@ -382,13 +385,17 @@ func (s *sourceSelector) chooseBacklogSourceLocked(own store.Position, alternati
 	return selected
 }
 
-// isStalledLocked reports whether the node waits in vain for the selected source.
-func (s *sourceSelector) isStalledLocked(appliedIndex uint64, now time.Time) bool {
+// canReplaceLocked reports whether the node waits in vain for the selected source, and would not for candidate.
+func (s *sourceSelector) canReplaceLocked(candidate *source, appliedIndex uint64, now time.Time) bool {
 	switch selected := s.selected; {
+	case candidate.getDueIndex(now) <= appliedIndex:
+		return false
 	case selected.receivedIndex > appliedIndex:
 		return false // the local disk is the bottleneck
 	case selected.announced.raftIndex > appliedIndex || selected.isBehind:
-		return now.Sub(s.activityTime) >= silenceDelay
+		// If candidate is silent too, this node's own link is the cause, and a new pull would start at a low rate.
+		messageTime := candidate.samples[len(candidate.samples)-1].time
+		return now.Sub(s.activityTime) >= silenceDelay && messageTime.Sub(s.activityTime) >= silenceDelay/2
 	default:
 		return true
 	}

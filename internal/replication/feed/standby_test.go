@@ -100,6 +100,50 @@ func TestBusyLeafPullsFromItsStandbyWhileItsVoterFails(t *testing.T) {
 	}
 }
 
+func TestStaleStandbyAcceptsPullsOnlyWhileItReceivesNewEntries(t *testing.T) {
+	runTest(t, func(t *testing.T, c *testCluster) {
+		c.addNodes(3, voter)
+		depot := c.addNode(follower, "")
+		c.useFastDisks()
+		c.start()
+		c.checkConverges(10*time.Second, depot)
+		stopLoad := c.startLoad(5*time.Millisecond, 4, 100)
+		defer stopLoad()
+		c.waitUntil(20*time.Second, "the follower has a neighbor", func() bool {
+			return depot.subscriber.GetStatus().NeighborCount > 0
+		})
+		// The probe has the follower's entries, and a staleness that no heartbeat lowers.
+		checkPullAt := func(staleness time.Duration) *refusal {
+			probe := &Server{config: depot.server.config, origin: depot.server.origin, freshness: newFreshness()}
+			probe.freshness.advance(probe.freshness.getClock() - staleness)
+			require.True(t, probe.isStale())
+			return probe.checkPull(leaf, 0)
+		}
+		require.Nil(t, checkPullAt(5*time.Second))
+		require.NotNil(t, checkPullAt(maxPullStaleness+time.Second))
+		stopLoad()
+		time.Sleep(2 * heartbeatInterval)
+		require.NotNil(t, checkPullAt(5*time.Second))
+	})
+}
+
+func TestSilentSourceIsNotReplacedByAnotherSilentOne(t *testing.T) {
+	selector, startTime := newSourceSelector(follower), time.Now()
+	getNoBytes := func() int64 { return 0 }
+	upstream, neighbor := newSource(identity.Key{1}, follower, getNoBytes), newSource(identity.Key{2}, follower, getNoBytes)
+	selector.setUpstream(upstream, startTime)
+	selector.addNeighbor(neighbor)
+	announced, position := announcement{raftIndex: 2, isAvailable: true}, store.Position{RaftIndex: 1}
+	selector.observeAnnouncement(upstream, announced, startTime)
+	selector.observeAnnouncement(neighbor, announced, startTime)
+	now := startTime.Add(2 * silenceDelay)
+	selector.updateSelection(position, now)
+	require.True(t, selector.isSelected(upstream))
+	selector.observeAnnouncement(neighbor, announced, now)
+	selector.updateSelection(position, now)
+	require.True(t, selector.isSelected(neighbor))
+}
+
 func TestLeafWithFewChangesHasNoStandby(t *testing.T) {
 	runTest(t, func(t *testing.T, c *testCluster) {
 		truck, stopLoad := c.startBusyLeaf()
