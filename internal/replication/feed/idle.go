@@ -29,6 +29,8 @@ const (
 	// An idle leaf looks for a better upstream less often, because each search costs handshakes.
 	maxIdleBackoff    = 64
 	maxMeteredBackoff = 1024
+	// maxStaleMeteredBackoff keeps two searches from a stale upstream within meteredPollInterval.
+	maxStaleMeteredBackoff = 64
 )
 
 // idleTracker decides whether a node is idle, and when it polls. It does no I/O.
@@ -168,14 +170,16 @@ func (t *idleTracker) advance(now time.Time, isFlowing bool) idleStep {
 	return idleStep{isIdle: true, delay: t.nextPollTime.Sub(now)}
 }
 
-// getMaxBackoff returns the limit of the factor between two searches for a better upstream.
-func (t *idleTracker) getMaxBackoff(isFallback bool) time.Duration {
+// getMaxBackoff returns the limit of the factor between two searches for a better upstream than one of cost.
+func (t *idleTracker) getMaxBackoff(cost int, isFallback bool) time.Duration {
 	switch isIdle := t.getPollInterval() > 0; {
-	case isIdle && t.isMetered:
-		return maxMeteredBackoff
+	case cost >= costStale && isIdle && t.isMetered:
+		return maxStaleMeteredBackoff
 	case isFallback:
 		return maxFallbackBackoff
-	case isIdle:
+	case isIdle && t.isMetered:
+		return maxMeteredBackoff
+	case isIdle && cost < costStale:
 		return maxIdleBackoff
 	default:
 		return maxImprovementBackoff

@@ -1,11 +1,14 @@
 package feed
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/delvane/peerlog/internal/replication/snapshot"
 )
 
 func TestLeafLeavesASiteThatIsCutOff(t *testing.T) {
@@ -63,5 +66,85 @@ func TestNodeWithZeroMaxChildrenFeedsNoFollower(t *testing.T) {
 		time.Sleep(time.Minute) // other asks for a slot beyond the limit after 10 s
 		require.Less(t, other.store.Position().LogIndex, lastIndex)
 		require.Equal(t, ServerStatus{LeafCount: 1}, depot.server.GetStatus())
+	})
+}
+
+// attachToOfflineDepot cuts truck and depot off from voters, and waits until depot feeds truck.
+func (c *testCluster) attachToOfflineDepot(truck, depot *testNode, voters []*testNode) (restoreLink func()) {
+	setBlocked := func(node *testNode, isBlocked bool) {
+		for _, other := range voters {
+			c.network.SetBlocked(node.host, other.host, isBlocked)
+			c.network.SetBlocked(other.host, node.host, isBlocked)
+		}
+	}
+	setBlocked(depot, true)
+	setBlocked(truck, true)
+	c.waitUntil(2*time.Minute, "the leaf is on the stale depot", func() bool {
+		return truck.findUpstream() == depot && depot.server.isStale()
+	})
+	return func() { setBlocked(truck, false) }
+}
+
+func TestIdleLeafLeavesAStaleUpstreamAfterALongOutage(t *testing.T) {
+	for isMetered, timeout := range map[bool]time.Duration{false: 10 * time.Second, true: 30 * time.Second} {
+		t.Run(fmt.Sprint("metered=", isMetered), func(t *testing.T) {
+			runTest(t, func(t *testing.T, c *testCluster) {
+				voters, depot, truck := c.addNodes(2, voter), c.addNode(follower, ""), c.addNode(leaf, "", "own/")
+				truck.isMetered = isMetered
+				c.start()
+				c.checkConverges(10*time.Second, depot, truck)
+				for range 3 { // the delay between two searches is random
+					restoreLink := c.attachToOfflineDepot(truck, depot, voters)
+					time.Sleep(5 * time.Minute)
+					restoreLink()
+					c.waitUntil(timeout, "the leaf is on a voter", func() bool {
+						return slices.Contains(voters, truck.findUpstream())
+					})
+				}
+			})
+		})
+	}
+}
+
+func TestMeteredLeafReturnsToAFeedServerAfterALongOutage(t *testing.T) {
+	runTest(t, func(t *testing.T, c *testCluster) {
+		c.addNodes(2, voter)
+		server, truck := c.addFeedServers(1)[0], c.addNode(leaf, "", "own/")
+		truck.isMetered = true
+		c.start(server)
+		c.checkConverges(time.Minute, truck)
+		time.Sleep(10 * time.Minute)
+		server.start()
+		c.waitUntil(20*time.Second, "the leaf is on the feed server", func() bool { return truck.findUpstream() == server })
+	})
+}
+
+func TestLeafGivesUpItsStagedSnapshotToLeaveAStaleUpstream(t *testing.T) {
+	runTest(t, func(t *testing.T, c *testCluster) {
+		voters, depot, truck := c.addNodes(2, voter), c.addNode(follower, ""), c.addNode(leaf, "", "own/")
+		for _, node := range voters {
+			node.retentionBytes = 1 << 20
+		}
+		c.useFastDisks()
+		c.start(truck)
+		c.checkConverges(10*time.Second, depot)
+		for _, node := range voters {
+			c.network.Partition([]string{depot.host}, []string{node.host})
+		}
+		c.preload("own/", 2<<20)
+		c.limitDownlink(truck, 200<<10)
+		time.Sleep(10 * time.Second)
+		truck.start()
+		c.waitUntil(time.Minute, "the snapshot advances", func() bool { return getDoneBytes(truck) > 200<<10 })
+		restoreLink := c.attachToOfflineDepot(truck, depot, voters)
+		stagedIndex, _ := truck.store.GetStagedProgress()
+		require.NotZero(t, stagedIndex)
+		time.Sleep(snapshot.ResumeTimeout + time.Minute)
+		c.preload("other/", 4<<20)
+		for _, node := range voters {
+			require.Greater(t, node.compactLog(), stagedIndex)
+		}
+		restoreLink()
+		c.checkConverges(time.Minute, truck)
 	})
 }

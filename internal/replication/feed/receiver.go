@@ -103,9 +103,7 @@ type receiver struct {
 	isRejected atomic.Bool
 	// joiningStreams has each *transport.Stream that awaits the reply to a join.
 	joiningStreams sync.Map
-	// resumeDeadline is when findUpstream gives up the staged snapshot, or zero before the first refusedResume.
-	// It outlives a cancelled search, because a voter with no leader restarts its copy sooner.
-	resumeDeadline time.Time
+	resumeDeadline resumeDeadline
 	chunks         resume.Cache // of the interrupted messages of every stream
 
 	mutex          sync.Mutex

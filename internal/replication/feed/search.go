@@ -37,8 +37,6 @@ type searchPolicy interface {
 	isEligible(c *candidate, joinCount int) bool
 	// isImprovement reports whether a subscription is running. The search then ends once no candidate is eligible.
 	isImprovement() bool
-	// getResumeIndex returns the value for joinRequest.
-	getResumeIndex() uint64
 	// handleAttempt is called when c is asked.
 	handleAttempt(c *candidate, now time.Time)
 	// handleFailure is called after c.err is set. An error ends the search.
@@ -170,7 +168,8 @@ func (s *search) startAttempt(ctx context.Context, c *candidate, now time.Time) 
 	}
 	s.policy.handleAttempt(c, now)
 	join := joinRequest{
-		maxCost: min(s.policy.getLimit(c, now), c.cost+costTolerance), resumeIndex: s.policy.getResumeIndex(),
+		maxCost:     min(s.policy.getLimit(c, now), c.cost+costTolerance),
+		resumeIndex: s.receiver.resumeDeadline.getResumeIndex(s.receiver.replica.store),
 	}
 	if !c.fullTime.IsZero() && now.Sub(c.fullTime) >= overflowDelay {
 		join.maxCost = overflowMaxCost

@@ -17,12 +17,6 @@ const (
 	lastResortDelay    = 2 * time.Second
 	maxLastResortDelay = 8 * time.Second
 
-	// A child looks for an upstream that can resume its snapshot for minResumeDelay,
-	// plus the time to receive the staged bytes again at resumeBytesPerSecond.
-	minResumeDelay       = 5 * time.Second
-	maxResumeDelay       = time.Minute
-	resumeBytesPerSecond = 10e6
-
 	wrongClusterDelay = 3 * time.Second
 
 	// A follower that a current upstream has refused as full for overflowDelay asks it to exceed its limit.
@@ -56,11 +50,7 @@ func (r *receiver) findUpstream(ctx context.Context, previous *previousUpstream)
 		}
 		candidates.insertCandidate(first)
 	}
-	attached, err := runSearch(ctx, candidates, policy)
-	if err == nil {
-		r.resumeDeadline = time.Time{}
-	}
-	return attached, err
+	return runSearch(ctx, candidates, policy)
 }
 
 // attachPolicy is the searchPolicy of a node that has no upstream.
@@ -106,16 +96,6 @@ func (p *attachPolicy) getLimit(c *candidate, now time.Time) int {
 	return costRelayed - 1
 }
 
-// getResumeIndex returns 0 once the staged snapshot may be given up. With a short
-// retention only its sender has the log for it, and that node may be restarting.
-func (p *attachPolicy) getResumeIndex() uint64 {
-	if !p.receiver.resumeDeadline.IsZero() && !time.Now().Before(p.receiver.resumeDeadline) {
-		return 0
-	}
-	raftIndex, _ := p.receiver.replica.store.GetStagedProgress()
-	return raftIndex
-}
-
 func (p *attachPolicy) handleFailure(c *candidate) error {
 	var reason refusalReason
 	if refused, isRefusal := errors.AsType[*refusal](c.err); isRefusal {
@@ -146,7 +126,8 @@ func (p *attachPolicy) handleFailure(c *candidate) error {
 	case reason == refusedFull && canPostponeLastResort:
 		p.lastResortTime = now.Add(lastResortDelay)
 	case reason == refusedResume:
-		p.deferUntilResumeDeadline(c)
+		// The attempts go to the candidates that may still have the log, which c never regains.
+		c.retryTime = p.receiver.resumeDeadline.recordRefusal(p.receiver.replica.store)
 	}
 	return p.checkCluster()
 }
@@ -157,16 +138,6 @@ func (p *attachPolicy) handleNetworkChange() {
 		p.networkChangeTime, p.lastResortTime = now, now.Add(lastResortDelay)
 		p.fallback.restart(now)
 	}
-}
-
-// deferUntilResumeDeadline leaves the attempts to the candidates that may still have the log, which c never regains.
-func (p *attachPolicy) deferUntilResumeDeadline(c *candidate) {
-	if p.receiver.resumeDeadline.IsZero() {
-		_, stagedBytes := p.receiver.replica.store.GetStagedProgress()
-		transferTime := time.Duration(float64(stagedBytes) / resumeBytesPerSecond * float64(time.Second))
-		p.receiver.resumeDeadline = time.Now().Add(min(minResumeDelay+transferTime, maxResumeDelay))
-	}
-	c.retryTime = p.receiver.resumeDeadline
 }
 
 // checkCluster fails once most voters say that they belong to another cluster,
@@ -205,11 +176,14 @@ func (p improvementPolicy) getLimit(*candidate, time.Time) int { return p.limit 
 func (improvementPolicy) refresh(time.Time)                    {}
 func (improvementPolicy) handleAttempt(*candidate, time.Time)  {}
 func (improvementPolicy) handleNetworkChange()                 {}
-func (improvementPolicy) handleFailure(*candidate) error       { return nil }
 
-func (p improvementPolicy) getResumeIndex() uint64 {
-	raftIndex, _ := p.receiver.replica.store.GetStagedProgress()
-	return raftIndex
+// handleFailure keeps the staged snapshot unless the current upstream is stale, and so may never complete it.
+func (p improvementPolicy) handleFailure(c *candidate) error {
+	refused, isRefusal := errors.AsType[*refusal](c.err)
+	if isRefusal && refused.reason == refusedResume && p.limit >= costStale-1 {
+		p.receiver.resumeDeadline.recordRefusal(p.receiver.replica.store)
+	}
+	return nil
 }
 
 // isEligible exempts a voter from maxImprovementJoins. A quorum may depend on its

@@ -245,7 +245,8 @@ func (s *subscription) findSuccessor(ctx context.Context) *attachment {
 					return successor
 				}
 			}
-			due, backoff = nil, min(2*backoff, s.receiver.idle.getMaxBackoff(s.receiver.isFallback(s.getKey())))
+			maxBackoff := s.receiver.idle.getMaxBackoff(int(s.currentCost.Load()), s.receiver.isFallback(s.getKey()))
+			due, backoff = nil, min(2*backoff, maxBackoff)
 		case <-s.silence.C:
 			// Waiting for heartbeatTimeout would leave no time to search within the 3 s that a child has to resume.
 			if !s.stream.IsStalled() {
