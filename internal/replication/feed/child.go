@@ -91,6 +91,8 @@ type child struct {
 	isLeafSenderLive   atomic.Bool // it waits for new entries, so it answers polls.replyDue at once
 	deliveredFreshTime atomic.Pointer[time.Duration]
 	heartbeatDue       chan struct{}
+	// isPreparingSnapshot means that the rate of the chunks says nothing about the rest of the snapshot.
+	isPreparingSnapshot atomic.Bool
 }
 
 // checkGrant fails if the current member list no longer grants exactly c.filter.
@@ -271,7 +273,9 @@ func (c *child) sendHeartbeats(ctx context.Context) error {
 				share = max(share, minReportedShare)
 			}
 			beat.backlogBytes = int64(share * float64(estimateBytesAfter(max(c.appliedIndex.Load(), c.snapshotIndex.Load()))))
-			loggedBytes += share * float64(estimateBytesAfter(previous.RaftIndex)-estimateBytesAfter(position.RaftIndex))
+			if !c.isPreparingSnapshot.Load() { // the child compares loggedBytes with that rate
+				loggedBytes += share * float64(estimateBytesAfter(previous.RaftIndex)-estimateBytesAfter(position.RaftIndex))
+			}
 		}
 		beat.loggedBytes, previous, sentCost = int64(loggedBytes), position, beat.cost
 		if freshTime := c.deliveredFreshTime.Load(); freshTime != nil {

@@ -13,6 +13,8 @@ import (
 type Chunk struct {
 	Data      []byte
 	RaftIndex uint64
+	// IsPreparing means that the sender reads slowly while it prepares to read fast.
+	IsPreparing bool
 }
 
 // Source produces the chunks of one snapshot. *store.Export implements it, and describes the methods.
@@ -40,8 +42,9 @@ func SendChunks(ctx context.Context, export Source, send func(Chunk) error) erro
 			} else if err != nil {
 				return fmt.Errorf("read snapshot: %w", err)
 			}
+			reader, isImage := export.(*imageReader)
 			select {
-			case chunks <- Chunk{data, export.RaftIndex()}:
+			case chunks <- Chunk{Data: data, RaftIndex: export.RaftIndex(), IsPreparing: isImage && reader.isPreparing}:
 			case <-ctx.Done():
 				return ctx.Err()
 			}

@@ -60,6 +60,8 @@ type imageChunk struct {
 	size      int
 	cursor    []byte // of an empty receiver that has staged the image through this chunk
 	raftIndex uint64
+	// precedesSpool means that the spool was incomplete, so the chunk has waited for spoolWaitTimeout.
+	precedesSpool bool
 }
 
 func newImage(exporter *Exporter, totalBytes int64) (*image, error) {
@@ -198,6 +200,7 @@ func (m *image) buildChunk(ctx context.Context) (imageChunk, []byte, error) {
 		select {
 		case <-m.spool.Done():
 		case <-time.After(spoolWaitTimeout):
+			chunk.precedesSpool = true
 		}
 	}
 	data, err := m.builder.Next(ctx)
@@ -244,12 +247,14 @@ type imageReader struct {
 	request    Request // with the cursor after the chunks so far
 	chunkCount int
 	raftIndex  uint64
+	// isPreparing is the Chunk.IsPreparing of the latest chunk.
+	isPreparing bool
 }
 
 func (r *imageReader) Next(ctx context.Context) ([]byte, error) {
 	if r.export == nil {
 		chunk, data, err := r.image.readChunk(ctx, r.chunkCount)
-		if err == nil {
+		if r.isPreparing = chunk.precedesSpool; err == nil {
 			r.chunkCount, r.request.Cursor, r.raftIndex = r.chunkCount+1, chunk.cursor, chunk.raftIndex
 		}
 		if !errors.Is(err, io.EOF) {
