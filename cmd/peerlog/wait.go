@@ -183,7 +183,9 @@ func checkCaughtUp(
 	if err := json.Unmarshal(reply.Document, &status); err != nil {
 		return err
 	}
-	if !status.IsReady || status.LogIndex < logIndex {
+	// An idle leaf learns of the writes outside its prefixes only when it asks, which ConfirmCurrent makes it do.
+	isIdleLeaf := status.Feed != nil && status.Feed.PollSeconds > 0
+	if !status.IsReady || status.LogIndex < logIndex && !isIdleLeaf {
 		return errors.New(cmp.Or(status.FormatNote(), fmt.Sprintf("it is at log index %d of %d", status.LogIndex, logIndex)))
 	}
 	if status.Backfill != nil && !status.Backfill.IsComplete {

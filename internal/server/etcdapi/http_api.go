@@ -156,7 +156,7 @@ var errStaleNode = protocol.Errorf(protocol.CodeUnavailable, "this node lags or 
 func (c *apiCall) Watch(
 	ctx context.Context, request *protocol.WatchRequest, send func(*protocol.WatchResponse) error,
 ) error {
-	request.ProgressInterval = staleWaitInterval
+	request.ProgressInterval, request.IgnoresMarks = staleWaitInterval, true
 	isFirst := true
 	return c.watchLog(ctx, request, func(response *protocol.WatchResponse) error {
 		if response.IsStale && !isFirst {

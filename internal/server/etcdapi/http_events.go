@@ -52,6 +52,7 @@ func parseEventQuery(rawQuery, lastEventID string) (*eventQuery, error) {
 		Filter:        protocol.KeyFilter{Pattern: values.Get("match")},
 		IncludeEvents: true, OmitPuts: isEventsOnly, OmitDeletes: isEventsOnly,
 		AllowsPartial: true, ProgressInterval: confirmationInterval,
+		IgnoresMarks: true, // or an idle leaf would ask its upstream before each progress notice
 	}
 	cursorText := cmp.Or(lastEventID, values.Get("cursor"))
 	query.hasCursor = cursorText != ""

@@ -1,10 +1,16 @@
 package simulation
 
 import (
+	"bufio"
 	"context"
 	"encoding/json"
+	"fmt"
+	"io"
 	"iter"
+	"net/http"
 	"slices"
+	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -18,7 +24,8 @@ import (
 // runWithMeteredTruck runs script with a metered leaf and a metered client of it, on another host.
 func runWithMeteredTruck(t *testing.T, script func(t *testing.T, c *cluster, leaf *machine, truck *siteClient)) {
 	spec := describeNode("leaf", membership.RoleLeaf, "B")
-	spec.Member.Read, spec.Config.Metered = membership.Prefixes{leafPrefix}, true
+	spec.Member.Read, spec.Member.Write = membership.Prefixes{leafPrefix}, membership.Prefixes{leafPrefix}
+	spec.Config.Metered = true
 	runScript(t, settings{VoterCount: 3}, []node.MemberSpec{spec}, func(t *testing.T, c *cluster) {
 		leaf, config := c.listMachines(membership.RoleLeaf)[0], c.clientConfig
 		config.Node, config.Metered = leaf.name, true
@@ -72,6 +79,38 @@ func TestWatchOnAMeteredLeafPollsOnlyForItsMarks(t *testing.T) {
 			require.Less(t, time.Since(isolationTime), 3500*time.Millisecond)
 		}
 	})
+}
+
+func TestHTTPStreamsAddNoPollsToAMeteredLeaf(t *testing.T) {
+	for path, body := range map[string]string{
+		"/v1/events?prefix=" + leafPrefix: "",
+		"/v1/claim":                       fmt.Sprintf(`{"queue_prefix": "%[1]sjobs/", "claim_prefix": "%[1]srun/", "wait": "10m"}`, leafPrefix),
+	} {
+		t.Run(path, func(t *testing.T) {
+			runWithMeteredTruck(t, func(t *testing.T, c *cluster, leaf *machine, truck *siteClient) {
+				conn, err := leaf.simulated.Dial(t.Context(), c.network.getAddress(leaf.host)+etcdPort)
+				require.NoError(t, err)
+				defer conn.Close()
+				method := map[bool]string{true: http.MethodGet, false: http.MethodPost}[body == ""]
+				request, err := http.NewRequest(method, "http://localhost"+path, strings.NewReader(body))
+				require.NoError(t, err)
+				require.NoError(t, request.Write(conn))
+				var hasEnded atomic.Bool
+				go func() {
+					defer hasEnded.Store(true)
+					if response, err := http.ReadResponse(bufio.NewReader(conn), request); err == nil {
+						_, _ = io.Copy(io.Discard, response.Body)
+						response.Body.Close()
+					}
+				}()
+				time.Sleep(time.Minute) // the claim's connections to the voters close
+				startBytes := getLinkBytes(t, c, leaf, truck)
+				time.Sleep(100 * time.Second)
+				require.Less(t, getLinkBytes(t, c, leaf, truck)-startBytes, uint64(1000))
+				require.False(t, hasEnded.Load())
+			})
+		})
+	}
 }
 
 func TestBoundedReadOnAMeteredLeafFailsAfterASilentCut(t *testing.T) {
