@@ -30,6 +30,8 @@ type Gateway struct {
 	IsRequired bool
 	// Key is zero if the node is not known yet.
 	Key identity.Key
+	// MayAskVoters lets the client ask the voters whether it is in a minority while the node does not respond.
+	MayAskVoters bool
 }
 
 type gatewayStream struct {
@@ -81,7 +83,7 @@ func (g *gatewayTracker) refreshLocked() {
 	}
 	g.current = latest
 	for _, stream := range g.streams {
-		if stream.gateway != latest {
+		if stream.gateway.Key != latest.Key || stream.gateway.IsRequired != latest.IsRequired {
 			stream.close(errGatewayUnused)
 		}
 	}

@@ -26,7 +26,8 @@ func (s *Subscriber) GetGateway() rpc.Gateway {
 		})
 		return rpc.Gateway{IsRequired: isRequired}
 	case mayBeGateway(upstream):
-		return rpc.Gateway{IsRequired: true, Key: upstream}
+		// The handshakes would overload the voters of a large fleet, and are expensive for a metered leaf.
+		return rpc.Gateway{IsRequired: true, Key: upstream, MayAskVoters: !r.fleetShare.isLarge() && !r.idle.isMetered}
 	default:
 		return rpc.Gateway{}
 	}
