@@ -29,13 +29,20 @@ const (
 	routeProxy
 )
 
+// preference is the route with which the next dial of an address starts.
+type preference struct {
+	route route
+	// connectTime is when route last connected. It is zero if the other route has failed a handshake since.
+	connectTime time.Time
+}
+
 // Environment uses the proxy of HTTPS_PROXY beside the direct route. The variable is often set for other programs, and
 // a truck changes between networks, so it must not cut off a peer that a direct dial reaches.
 type Environment struct {
 	findProxy func(*url.URL) (*url.URL, error)
 
 	mutex  sync.Mutex
-	routes map[string]route // by address
+	routes map[string]preference // by address
 }
 
 // LoadEnvironment returns nil if HTTPS_PROXY is not set. NO_PROXY and loopback addresses never use the proxy.
@@ -44,7 +51,7 @@ func LoadEnvironment() *Environment {
 	if config.HTTPSProxy == "" {
 		return nil
 	}
-	return &Environment{findProxy: config.ProxyFunc(), routes: map[string]route{}}
+	return &Environment{findProxy: config.ProxyFunc(), routes: map[string]preference{}}
 }
 
 // Dial races the two routes to address, starting with the one that has worked last, or else the direct one.
@@ -135,7 +142,7 @@ func (e *Environment) acceptAttempt(address string, result attempt) (net.Conn, e
 func (e *Environment) getRoute(address string) route {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
-	return e.routes[address]
+	return e.routes[address].route
 }
 
 func (e *Environment) setRoute(address string, next route) {
@@ -144,5 +151,19 @@ func (e *Environment) setRoute(address string, next route) {
 	if len(e.routes) >= maxRememberedAddresses {
 		clear(e.routes)
 	}
-	e.routes[address] = next
+	e.routes[address] = preference{route: next, connectTime: time.Now()}
+}
+
+// RecordHandshakeFailure puts the other route to address first, if one has connected since startTime. A proxy that
+// inspects TLS, or a firewall, accepts each connection and then drops its data.
+func (e *Environment) RecordHandshakeFailure(address string, startTime time.Time) {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	switch failed := e.routes[address]; {
+	case failed.connectTime.Before(startTime):
+	case failed.route == routeProxy:
+		e.routes[address] = preference{route: routeUnknown}
+	case failed.route == routeDirect:
+		e.routes[address] = preference{route: routeProxy}
+	}
 }

@@ -108,6 +108,33 @@ func TestEnvironmentRacesTheDirectRouteAndTheProxy(t *testing.T) {
 	})
 }
 
+func TestEnvironmentLeavesARouteWhoseHandshakeFails(t *testing.T) {
+	t.Setenv("HTTPS_PROXY", "http://proxy:3128")
+	synctest.Test(t, func(t *testing.T) {
+		environment, network := LoadEnvironment(), &fakeNetwork{response: "HTTP/1.1 200 OK\r\n\r\n"}
+		dial := func(expectedDials ...string) (startTime time.Time) {
+			time.Sleep(time.Second)
+			network.dialed, startTime = nil, time.Now()
+			conn, err := environment.Dial(t.Context(), "voter:7100", network.dial)
+			require.NoError(t, err)
+			conn.Close()
+			require.Equal(t, expectedDials, network.dialed)
+			return startTime
+		}
+		network.directErr = syscall.ECONNREFUSED
+		dial("voter:7100", "proxy:3128")
+		network.directErr = nil
+		firstTime, secondTime := dial("proxy:3128"), dial("proxy:3128")
+		environment.RecordHandshakeFailure("voter:7100", firstTime)
+		environment.RecordHandshakeFailure("voter:7100", secondTime)
+		environment.RecordHandshakeFailure("voter:7100", dial("voter:7100")) // as behind a firewall that accepts
+		dial("proxy:3128")
+		time.Sleep(time.Second)
+		environment.RecordHandshakeFailure("voter:7100", time.Now()) // this attempt has not connected
+		dial("proxy:3128")
+	})
+}
+
 func TestConnectRefusesAnAddressThatAddsAHeader(t *testing.T) {
 	selected, err := Parse("http://proxy:3128")
 	require.NoError(t, err)

@@ -47,6 +47,8 @@ type dialRace struct {
 	results     chan attemptResult
 	progressed  chan struct{} // a direct attempt has connected
 	circuitSlot chan struct{} // held by the circuit that is being set up
+	timeout     *time.Timer   // ends the race
+	extendOnce  sync.Once
 
 	started       map[route]bool
 	pendingCounts map[route]int
@@ -68,8 +70,10 @@ func (d *peerDialer) raceRoutes(ctx context.Context, peer *peer, lane lane, goal
 	}
 	var attempts sync.WaitGroup
 	defer attempts.Wait()
-	ctx, cancel := context.WithTimeout(ctx, timeout)
-	defer cancel()
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	r.timeout = time.AfterFunc(timeout, func() { cancel(context.DeadlineExceeded) })
+	defer r.timeout.Stop()
 	return r.run(ctx, &attempts)
 }
 
@@ -151,7 +155,12 @@ func (r *dialRace) runAttempt(ctx context.Context, attempted route) {
 	result := attemptResult{route: attempted}
 	switch attempted.kind {
 	case routeDirect:
+		startTime := time.Now()
 		result.link, result.err = r.attemptDirect(ctx, attempted.address)
+		// An attempt that has only lost the race says nothing about its path.
+		if result.err != nil && (ctx.Err() == nil || time.Since(startTime) >= retryInterval) {
+			recordHandshakeFailure(r.config.Network, attempted.address, startTime, result.err)
+		}
 	case routeRelayed:
 		result.link, result.err = r.attemptCircuit(ctx, attempted.relay)
 	case routeLocal:
@@ -205,6 +214,9 @@ func (r *dialRace) connectDirect(ctx context.Context, address string) (net.Conn,
 		return nil, 0, err
 	}
 	roundTrip := time.Since(startTime)
+	if r.goal == goalAny && roundTrip >= retryInterval { // the handshake takes as long again
+		r.extendOnce.Do(func() { r.timeout.Reset(dialTimeout) })
+	}
 	r.recordDialStep(roundTrip)
 	syncutil.Notify(r.progressed)
 	return raw, roundTrip, nil

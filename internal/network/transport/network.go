@@ -8,6 +8,7 @@ import (
 	"net/netip"
 	"slices"
 	"syscall"
+	"time"
 
 	"github.com/delvane/peerlog/internal/format/membership"
 	"github.com/delvane/peerlog/internal/network/proxydial"
@@ -32,6 +33,8 @@ type tcpNetwork struct {
 	uplinks    *uplinkTable
 	// dialThrough, if not nil, uses a proxy.
 	dialThrough func(ctx context.Context, address string, dial proxydial.DialFunc) (net.Conn, error)
+	// environment is nil unless dialThrough chooses between HTTPS_PROXY and a direct dial.
+	environment *proxydial.Environment
 }
 
 func newTCPNetwork() tcpNetwork {
@@ -50,6 +53,15 @@ func (n tcpNetwork) Dial(ctx context.Context, address string) (net.Conn, error) 
 
 func (n tcpNetwork) dialDirectly(ctx context.Context, address string) (net.Conn, error) {
 	return n.resolver.dialHost(ctx, address, n.dialTCP)
+}
+
+// recordHandshakeFailure takes the cause with which an attempt at address, begun at startTime, has failed.
+func recordHandshakeFailure(network Network, address string, startTime time.Time, cause error) {
+	tcp, _ := network.(tcpNetwork)
+	tcpAddress, err := membership.GetTCPAddress(address)
+	if tcp.environment != nil && err == nil && !errors.Is(cause, ErrBusy) {
+		tcp.environment.RecordHandshakeFailure(tcpAddress, startTime)
+	}
 }
 
 func (n tcpNetwork) newDialer(address string) *net.Dialer {
@@ -109,7 +121,7 @@ func NewProxyNetwork(dialProxy string) Network {
 func newDefaultNetwork(role membership.Role) tcpNetwork {
 	network := newTCPNetwork()
 	if environment := proxydial.LoadEnvironment(); environment != nil && role != membership.RoleVoter {
-		network.dialThrough = environment.Dial
+		network.dialThrough, network.environment = environment.Dial, environment
 	}
 	return network
 }

@@ -52,7 +52,7 @@ func (r *receiver) joinUpstream(
 	r.joiningStreams.Store(stream, nil)
 	defer r.joiningStreams.Delete(stream)
 	// The reply may have the member list, so its timeout restarts while a slow link delivers it.
-	a.acceptance, err = a.exchangeJoin(join, max(time.Until(deadline), heartbeatTimeout))
+	a.acceptance, err = a.exchangeJoin(join, max(time.Until(deadline), heartbeatTimeout+stream.GetRTT()))
 	if !stopClosing() {
 		err = ctx.Err()
 	}

@@ -166,12 +166,14 @@ func (s *Subscriber) recoverReplica(ctx context.Context, trustDisk bool) error {
 // verifyReplica obtains one ReadIndex, which bounds whatever this node has shown before.
 func (s *Subscriber) verifyReplica(ctx context.Context) {
 	for local := s.receiver.replica; !local.isVerified.Load() && ctx.Err() == nil; {
-		if raftIndex, err := s.ReadIndex(ctx); err == nil {
+		// A round trip may exceed the timeout of ReadIndex.
+		if raftIndex, err := s.receiver.reads.request(ctx); err == nil {
 			if err := local.lowerVerifiedIndex(raftIndex); err != nil {
 				s.fail(err)
 			}
 			return
 		}
+		_ = syncutil.Sleep(ctx, readRetryDelay) // the loop checks ctx
 	}
 }
 
