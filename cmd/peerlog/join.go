@@ -81,6 +81,9 @@ func readToken(command *cobra.Command, argument string) (token *enrolment.Token,
 	content := []byte(argument)
 	if argument == "-" {
 		content, err = readLimited(command.Context(), command.InOrStdin(), "standard input", maxTokenBytes)
+		if err == nil {
+			content, err = configfile.DecodeText(content)
+		}
 	} else if !strings.HasPrefix(strings.TrimSpace(argument), enrolment.TokenPrefix) {
 		path = argument
 		content, err = configfile.ReadFile(path)

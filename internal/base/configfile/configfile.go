@@ -40,14 +40,20 @@ func Decode(path string, content []byte, value any) error {
 
 // decodeFile also returns content as UTF-8.
 func decodeFile(path string, content []byte, value any) ([]byte, error) {
-	content, _, err := transform.Bytes(unicode.BOMOverride(transform.Nop), content)
+	content, err := DecodeText(content)
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", path, err)
 	}
 	return content, addLocation(decodeStrictly(content, value), path, content)
 }
 
-// ReadFile returns the content of a file of at most MaxFileBytes.
+// DecodeText returns content as UTF-8 without a byte order mark. Windows PowerShell redirects output as UTF-16.
+func DecodeText(content []byte) ([]byte, error) {
+	content, _, err := transform.Bytes(unicode.BOMOverride(transform.Nop), content)
+	return content, err
+}
+
+// ReadFile returns the text of a file of at most MaxFileBytes; see DecodeText.
 func ReadFile(path string) ([]byte, error) {
 	file, err := os.Open(path)
 	if err != nil {
@@ -57,8 +63,10 @@ func ReadFile(path string) ([]byte, error) {
 	content, err := io.ReadAll(io.LimitReader(file, MaxFileBytes+1))
 	if len(content) > MaxFileBytes {
 		return nil, fmt.Errorf("%s exceeds the limit of %d bytes", path, MaxFileBytes)
+	} else if err != nil {
+		return nil, err
 	}
-	return content, err
+	return DecodeText(content)
 }
 
 func decodeStrictly(content []byte, value any) error {
@@ -107,7 +115,7 @@ func Save(path string, value any) error {
 	if err != nil {
 		return fmt.Errorf("encode %s: %w", path, err)
 	}
-	return WriteFile(path, content)
+	return overwriteFile(path, content)
 }
 
 // Duration is a time.Duration whose text form needs a unit, as in "300ms". It is

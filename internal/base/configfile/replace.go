@@ -27,8 +27,11 @@ func Replace(path string, content []byte, mode fs.FileMode) error {
 	return SyncDirectory(filepath.Dir(path))
 }
 
-// WriteFile is os.WriteFile, but returns only once the content and the name survive a power loss.
-func WriteFile(path string, content []byte) error {
+// WriteFile durably writes a whole file that everyone can read, or none.
+func WriteFile(path string, content []byte) error { return Replace(path, content, 0o644) }
+
+// overwriteFile is os.WriteFile, but returns only once the content and the name survive a power loss.
+func overwriteFile(path string, content []byte) error {
 	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o644)
 	if err != nil {
 		return err

@@ -1,15 +1,12 @@
 package identity
 
 import (
-	"bytes"
 	"crypto/ed25519"
 	"crypto/rand"
 	"crypto/x509"
 	"encoding/pem"
-	"errors"
 	"fmt"
 	"os"
-	"path/filepath"
 	"runtime"
 	"slices"
 
@@ -81,18 +78,13 @@ func decodeRotations(content []byte) (formerKeys []Key, proof RotationProof) {
 	return formerKeys, proof
 }
 
-// Save writes k to a new file that only its owner can read. It never overwrites a file.
+// Save writes k to a new file that only its owner can read. It never overwrites a file, or leaves a part of one.
 func (k PrivateKey) Save(path string) error {
 	content, err := k.encode()
 	if err != nil {
 		return err
 	}
-	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
-	if err != nil {
-		return fmt.Errorf("create key file: %w", err)
-	}
-	_, err = file.Write(content)
-	return errors.Join(err, file.Sync(), file.Close(), configfile.SyncDirectory(filepath.Dir(path)))
+	return configfile.CreatePrivate(path, content, "")
 }
 
 // LoadPrivateKey reads a key file, which only its owner and its group may be able to read.
@@ -101,7 +93,7 @@ func LoadPrivateKey(path string) (PrivateKey, error) {
 	if err != nil {
 		return PrivateKey{}, fmt.Errorf("read key file: %w", err)
 	}
-	block, rest := pem.Decode(bytes.TrimPrefix(content, []byte("\ufeff")))
+	block, rest := pem.Decode(content)
 	if block == nil || block.Type != pemBlockType {
 		return PrivateKey{}, fmt.Errorf("key file %s has no PEM block of type %q", path, pemBlockType)
 	}
