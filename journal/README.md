@@ -328,6 +328,7 @@ An entry describes the code of its time, and names any later entry that has repl
 - [A handler's call overtook the effect of an earlier event](bug-handler-call-overtakes-effect.md)
 - [A huge `history_changes` passed validation, and the node never started](bug-history-changes-hangs-node.md)
 - [Bodies of the HTTP API take 80 times their reserved memory](bug-http-bodies-exceed-memory.md)
+- [An event stream multiplied the traffic of a metered leaf by twelve](bug-http-streams-wake-idle-leaf.md)
 - [An idle JSON watch kept the memory of its last event](bug-idle-json-watch-memory.md)
 - [The first write of an idle `Order` got an unknown outcome in a failover](bug-idle-order-fails-in-failover.md)
 - [Decoding a JSON call took about 45 times the reserved memory](bug-json-decoding-memory.md)
@@ -339,6 +340,7 @@ An entry describes the code of its time, and names any later entry that has repl
 - [Concurrent large puts take a leaf beyond its memory limit](bug-large-puts-on-leaf.md)
 - [A timed-out etcd call applies after its client's next call through another node](bug-late-etcd-calls.md)
 - [A leaf served revisions that `Compact` had removed](bug-leaf-ignores-compact.md)
+- [A leaf in a minority needed 4 s to refuse a write](bug-leaf-in-minority-answers-late.md)
 - [A leaf could not return a value that the voters had accepted](bug-leaf-refuses-largest-value.md)
 - [A leaf among the seeds ended a read that a voter could answer](bug-leaf-seed-ends-read.md)
 - [One client's local reads went backwards](bug-local-read-goes-backwards.md)
@@ -664,12 +666,14 @@ An entry describes the code of its time, and names any later entry that has repl
 - [A dead voter blocked backups and its own removal after a joint restart](bug-denied-gap-after-restart.md)
 - [A depot that moved to a depot with a small uplink stayed there for 14 s](bug-depot-moves-to-slow-depot.md)
 - [A backfill never ended on a link below twice the write rate](bug-endless-backfill.md)
+- [A new follower reported that it would never catch up](bug-false-too-slow-during-spool.md)
 - [The first batch of a watch had events](bug-first-batch-had-events.md)
 - [Each local read on a cut-off follower took 3 s](bug-lagging-follower-delays-reads.md)
 - [A leaf reported a lower log index at its first start with `trust_disk_offline`](bug-leaf-index-falls-with-trusted-disk.md)
 - [A busy leaf sometimes lags when a feed server fails](bug-leaf-lags-despite-standby.md)
 - [A returning leaf ran the voters out of memory](bug-leaf-replay-memory.md)
 - [A bare quorum never resumed after the source of its last voter's snapshot had crashed](bug-lost-snapshot-source.md)
+- [A metered leaf stayed on a stale or fallback upstream](bug-metered-leaf-keeps-stale-upstream.md)
 - [A leaf kept a stale upstream, and followers got none](bug-no-usable-upstream.md)
 - [One outdated node's denial was taken as final](bug-outdated-denial.md)
 - [A paused feed server could pass on an attempt after the request ID was forgotten](bug-paused-gateway.md)
@@ -679,6 +683,7 @@ An entry describes the code of its time, and names any later entry that has repl
 - [A leaf with megabytes of prefixes could not resume a snapshot](bug-snapshot-cursor-size.md)
 - [A catch-up by snapshot dropped appended events](bug-snapshot-drops-events.md)
 - [A snapshot kept values that a recovery had lost](bug-snapshot-keeps-lost-values.md)
+- [An interrupted snapshot kept a leaf on a stale upstream](bug-staged-snapshot-keeps-stale-upstream.md)
 - [A stopping follower acknowledged an etcd write that it had not applied](bug-stopping-follower-acknowledges.md)
 - [`trust_disk_offline` served a copy that the node had refused to serve](bug-trusted-unverified-copy.md)
 
@@ -689,9 +694,11 @@ An entry describes the code of its time, and names any later entry that has repl
 - [A node that had missed 128 voter changes reported a conflict of voter lists](bug-false-voter-list-conflict.md)
 - [Jitter kept a follower from catching up](bug-jitter-starves-catch-up.md)
 - [A leaf's key could track other trucks](bug-leaf-locates-other-leaves.md)
+- [A leaf never connected at a round trip of 2.6 s](bug-long-round-trip-never-connects.md)
 - [A message never arrived if every connection broke before its end](bug-message-outlasts-connection.md)
 - [A node behind an MTU black hole never connected](bug-mtu-black-hole.md)
 - [An outdated seed told a new client that it was not a member](bug-outdated-seed-denies-client.md)
+- [With HTTPS_PROXY, one failed direct dial could cut a node off](bug-proxy-route-never-falls-back.md)
 - [After a silent address change, a leaf sometimes dialed the farther relay](bug-redial-uses-farther-relay.md)
 - [A reachable relay or voter was never reached](bug-relay-and-voter-addresses.md)
 - [A removed relay kept relaying](bug-removed-relay-keeps-relaying.md)
@@ -708,6 +715,7 @@ An entry describes the code of its time, and names any later entry that has repl
 - [Any admin could give itself the recover grant](bug-admin-takes-recover-grant.md)
 - [Ambiguous input was accepted in silence](bug-ambiguous-input.md)
 - [A full log pipe stopped elections and shutdown](bug-blocked-standard-error.md)
+- [A token or JSON member file with a byte order mark was refused](bug-byte-order-mark-in-token.md)
 - [Wrong exit codes and misread arguments in the CLI](bug-cli-exit-codes-and-parsing.md)
 - [The Go client removed the only voter with the older log](bug-client-removal-unchecked.md)
 - [A closed listener kept its port](bug-closed-listener-keeps-port.md)
@@ -730,6 +738,7 @@ An entry describes the code of its time, and names any later entry that has repl
 - [A device chose a name that gave it a prefix of peerlog, or of a removed member](bug-join-takes-reserved-prefix.md)
 - [The last admin could remove itself](bug-last-admin-removed.md)
 - [A `localhost` address listened on every interface](bug-localhost-listener.md)
+- [An interrupted `member add` left an empty key or configuration file](bug-member-add-leaves-empty-files.md)
 - [`member update --file` removed the grants that an entry omitted](bug-member-file-drops-grants.md)
 - [`member update --file /dev/stdin` refused a complete entry](bug-member-file-read-twice.md)
 - [A repeated `member update --request-id` restored a revoked grant](bug-member-no-diff-request-id.md)
@@ -755,6 +764,7 @@ An entry describes the code of its time, and names any later entry that has repl
 - [`verify` caused a series of elections](bug-verify-causes-elections.md)
 - [`verify` and `wait` missed the nodes beyond a relay's circuit limit](bug-verify-exceeds-circuits.md)
 - [A voter that caught up understated its staleness](bug-voter-understates-staleness.md)
+- [`wait` failed for a healthy idle leaf](bug-wait-fails-on-idle-leaf.md)
 - [`wait` never returned for a follower with a steady lag](bug-wait-for-lagging-follower.md)
 - [`wait` accepted a cut-off follower that lacked a lease](bug-wait-ignores-leases.md)
 - [`wait` returned before a node had a member change](bug-wait-ignores-member-changes.md)

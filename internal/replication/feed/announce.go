@@ -47,9 +47,9 @@ func (s *Server) checkPull(role membership.Role, otherLoad int) *refusal {
 	return nil
 }
 
-// mayHaveReplacedHistory reports whether a forced recovery may have replaced this node's history, which only an upstream
-// can tell it. A replaced history has no new entries. After a delay on its link, a node has those from a neighbor
-// seconds before its upstream has confirmed them.
+// mayHaveReplacedHistory reports whether a forced recovery may have replaced this node's history, which only an
+// upstream can tell it. A replaced history has no new entries. After a delay on its link, a node has those from a
+// neighbor seconds before its upstream has confirmed them.
 func (s *Server) mayHaveReplacedHistory() bool {
 	return s.isStale() && (s.freshness.getStaleness() > maxPullStaleness || !s.origin.isReceivingNewEntries())
 }

@@ -130,7 +130,8 @@ func TestStaleStandbyAcceptsPullsOnlyWhileItReceivesNewEntries(t *testing.T) {
 func TestSilentSourceIsNotReplacedByAnotherSilentOne(t *testing.T) {
 	selector, startTime := newSourceSelector(follower), time.Now()
 	getNoBytes := func() int64 { return 0 }
-	upstream, neighbor := newSource(identity.Key{1}, follower, getNoBytes), newSource(identity.Key{2}, follower, getNoBytes)
+	upstream := newSource(identity.Key{1}, follower, getNoBytes)
+	neighbor := newSource(identity.Key{2}, follower, getNoBytes)
 	selector.setUpstream(upstream, startTime)
 	selector.addNeighbor(neighbor)
 	announced, position := announcement{raftIndex: 2, isAvailable: true}, store.Position{RaftIndex: 1}

@@ -82,10 +82,8 @@ func TestWatchOnAMeteredLeafPollsOnlyForItsMarks(t *testing.T) {
 }
 
 func TestHTTPStreamsAddNoPollsToAMeteredLeaf(t *testing.T) {
-	for path, body := range map[string]string{
-		"/v1/events?prefix=" + leafPrefix: "",
-		"/v1/claim":                       fmt.Sprintf(`{"queue_prefix": "%[1]sjobs/", "claim_prefix": "%[1]srun/", "wait": "10m"}`, leafPrefix),
-	} {
+	claim := fmt.Sprintf(`{"queue_prefix": "%[1]sjobs/", "claim_prefix": "%[1]srun/", "wait": "10m"}`, leafPrefix)
+	for path, body := range map[string]string{"/v1/events?prefix=" + leafPrefix: "", "/v1/claim": claim} {
 		t.Run(path, func(t *testing.T) {
 			runWithMeteredTruck(t, func(t *testing.T, c *cluster, leaf *machine, truck *siteClient) {
 				conn, err := leaf.simulated.Dial(t.Context(), c.network.getAddress(leaf.host)+etcdPort)
