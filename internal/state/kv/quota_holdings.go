@@ -1,17 +1,16 @@
 package kv
 
 import (
-	"cmp"
 	"time"
 
 	"github.com/delvane/peerlog/internal/base/identity"
-	"github.com/delvane/peerlog/internal/base/wire"
 	"github.com/delvane/peerlog/internal/format/membership"
 	"github.com/delvane/peerlog/internal/format/record"
 )
 
-// Reading the owners of a quota decodes a block of the log for each, which takes seconds of CPU for 30,000 trucks.
-// So a list of owners is reused for longer the more it has. See journal/quotas-of-many-members.md.
+// Reading the counts of a quota's owners decodes a block of the log for each,
+// which takes seconds of CPU for 30,000 trucks. So a list of owners is reused for longer the more it has.
+// See journal/quotas-of-many-members.md.
 const (
 	minHoldingsLifetime      = time.Second
 	holdingsLifetimePerOwner = 10 * time.Millisecond
@@ -49,6 +48,15 @@ type holdings struct {
 
 // readHoldings lists the owners of the keys with tag.
 func readHoldings(source view, tag byte, members *membership.List, keys *firstKeys) (*holdings, error) {
+	listed, err := listOwners(source, tag, members, keys)
+	if err != nil {
+		return nil, err
+	}
+	return listed, listed.readCounts(source, tag, true)
+}
+
+// listOwners is readHoldings without the counts. It reads no value of an owner.
+func listOwners(source view, tag byte, members *membership.List, keys *firstKeys) (*holdings, error) {
 	var transfer leaseTransfer
 	if tag == tagLease {
 		if _, err := readSystemValue(source, []byte{tagLeaseTransfer}, transfer.decode); err != nil {
@@ -56,23 +64,36 @@ func readHoldings(source view, tag byte, members *membership.List, keys *firstKe
 		}
 	}
 	listed := &holdings{}
-	var decodeErr error
-	err := scanSystemPrefix(source, []byte{tagHeld, tag}, systemQuery, func(keyValue record.KeyValue) bool {
+	err := scanSystemPrefix(source, []byte{tagHeld, tag}, systemKeysQuery, func(keyValue record.KeyValue) bool {
 		var held holding
 		copy(held.owner[:], keyValue.Key[2:])
-		decodeErr = decodeSystemValue(keyValue, func(decoder *wire.Decoder) { held.count = int64(decoder.ReadUint()) })
 		memberKey := transfer.rotations.getCurrentKey(keys.getMemberKey(held.owner), members)
 		held.isRemoved = !held.owner.IsZero() && members.FindByKey(memberKey) == nil
 		listed.owners = append(listed.owners, held)
-		listed.total += held.count
-		if held.isRemoved {
-			listed.removedCount += held.count
-		}
-		return decodeErr == nil
+		return true
 	})
-	return listed, cmp.Or(err, decodeErr)
+	return listed, err
 }
 
+// readCounts sets the counts of the removed owners, and those of the members if includesMembers is set.
+func (h *holdings) readCounts(source view, tag byte, includesMembers bool) (err error) {
+	for index := range h.owners {
+		held := &h.owners[index]
+		if !held.isRemoved && !includesMembers {
+			continue
+		}
+		if held.count, err = readCount(source, makeHeldKey(tag, held.owner)...); err != nil {
+			return err
+		}
+		h.total += held.count
+		if held.isRemoved {
+			h.removedCount += held.count
+		}
+	}
+	return nil
+}
+
+// getHoldings has the counts of the members only for tagTimed, whose eviction needs them. A share does not.
 func (q *quotaLedger) getHoldings(tag byte, getLifetime func(*holdings) time.Duration) (*holdings, error) {
 	cached := q.holdings[tag]
 	if cached != nil && cached.membersVersion == q.members.Version() && q.now < cached.readAt+getLifetime(cached) {
@@ -82,7 +103,13 @@ func (q *quotaLedger) getHoldings(tag byte, getLifetime func(*holdings) time.Dur
 	if err != nil {
 		return nil, err
 	}
-	listed, err := readHoldings(q.overlay, tag, q.members, keys)
+	listed, err := listOwners(q.overlay, tag, q.members, keys)
+	if err == nil {
+		err = listed.readCounts(q.overlay, tag, tag == tagTimed)
+	}
+	if err == nil {
+		listed.total, err = readCount(q.overlay, tagCount, tag)
+	}
 	if err != nil {
 		return nil, err
 	}
