@@ -17,3 +17,4 @@ Each count is a value in a compressed block of its own. I first suspected the ex
 While a member is near its share among that many owners, the evaluator still stops once for each member change, and once in 30 s to 5 minutes.
 What removed members hold is as old as the list, so a share and the reported total can be off by that much meanwhile.
 The eviction of timed request IDs still reads the owners once a second while that quota is full.
+[A later fix](bug-share-check-stops-writes.md) has removed most of these reads.

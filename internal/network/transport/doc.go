@@ -258,6 +258,7 @@
 //   - Raft append, feed, backup: the data lane, frames of up to 40 MiB, a window of 16 MiB, and 64 streams of each kind
 //     for each connection.
 //   - Request: the data lane, frames of up to 72 MiB, a window of 8 MiB, and 1,024 streams for each connection.
+//   - Renewal: the control lane, frames of up to 1 MiB, a window of 1 MiB, and 4 streams for each connection.
 //   - Watch: the data lane, frames of up to 72 MiB, a window of 2 MiB, and 16,384 streams for each connection.
 //   - Fleet (status reports, ping): the data lane, frames of up to 32 KiB, a window of 256 KiB, and 16 streams for each
 //     connection.

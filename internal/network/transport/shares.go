@@ -84,7 +84,8 @@ func (l *resourceLimits) admitConnectionLocked(link *link, id peerID) (*share.Re
 // admitClientStream returns the share that a request, tunnel or watch stream holds until it ends, or nil.
 func (l *resourceLimits) admitClientStream(stream *Stream) (*share.Reservation, error) {
 	streamType := StreamType(stream.Type())
-	isClientStream := streamType == StreamRequest || streamType == StreamWatch || streamType == StreamTunnel
+	isClientStream := streamType == StreamRequest || streamType == StreamWatch || streamType == StreamTunnel ||
+		streamType == StreamRenewal
 	if !isClientStream || stream.conn.isBetweenVoters {
 		return nil, nil
 	}

@@ -42,6 +42,7 @@ const (
 	StreamOutbox     // one request of a client to a leaf's outbox
 	StreamUpload     // one upload of a leaf's outbox, through its upstream
 	StreamEnrolment  // one request of package enrolapi
+	StreamRenewal    // a request stream with only the renewals that a gateway passes on
 	streamTypeCount
 )
 
@@ -138,6 +139,10 @@ var streamTypes = [streamTypeCount]streamTypeInfo{
 	StreamEnrolment: {
 		name: "enrolment", lane: laneData, maxStreams: 1024, minVersion: version.V3,
 		maxFrameBytes: maxHandshakeBytes, windowBytes: 64 << 10,
+	},
+	StreamRenewal: {
+		name: "renewal", lane: laneControl, maxStreams: 4, minVersion: version.V4,
+		maxFrameBytes: 1 << 20, windowBytes: 1 << 20,
 	},
 	StreamComparison: {
 		name: "comparison", lane: laneData, maxStreams: 8, minVersion: version.V3,

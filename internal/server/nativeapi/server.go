@@ -53,9 +53,11 @@ type Server struct {
 // Register serves backend on the request, tunnel and watch streams of t.
 func Register(t *transport.Transport, backend Backend) *Server {
 	s := &Server{backend: backend, transport: t, handlers: t.NewHandlerGroup(), streams: map[*requestStream]struct{}{}}
-	s.handlers.Handle(transport.StreamRequest, func(ctx context.Context, stream *transport.Stream) {
-		s.serveRequests(ctx, stream, stream.Peer(), stream.Version())
-	})
+	for _, streamType := range []transport.StreamType{transport.StreamRequest, transport.StreamRenewal} {
+		s.handlers.Handle(streamType, func(ctx context.Context, stream *transport.Stream) {
+			s.serveRequests(ctx, stream, stream.Peer(), stream.Version())
+		})
+	}
 	s.handlers.Handle(transport.StreamTunnel, s.serveTunnel)
 	s.handlers.Handle(transport.StreamTunnelExit, s.serveTunnelExit)
 	s.handlers.Handle(transport.StreamWatch, s.serveWatch)
