@@ -108,11 +108,12 @@ func (s timeSearch) probe(ctx context.Context, logIndex uint64) (result probeRes
 
 func (s timeSearch) readSpan(logIndex uint64) (record.Span, error) {
 	state := s.hub.store
-	location, err := locateEntry(state, s.request, logIndex)
+	// An entry with only events has times too. If the request needs its puts and deletes, the watch then fails there.
+	raftIndex, err := state.FindEventRaftIndex(logIndex)
 	if err != nil {
 		return record.Span{}, err
 	}
-	for raftIndex, lastIndex := location.raftIndex, state.Position().RaftIndex; raftIndex <= lastIndex; {
+	for lastIndex := state.Position().RaftIndex; raftIndex <= lastIndex; {
 		entries, _, err := state.ReadHistory(raftIndex, lastIndex, 1)
 		if err != nil || len(entries) == 0 {
 			return record.Span{}, err
