@@ -273,6 +273,7 @@ An entry describes the code of its time, and names any later entry that has repl
 - [A retry through another leaf applied twice below cluster version 3](bug-retry-between-leaves-during-upgrade.md)
 - [A second handover failed every write that was pending at the first](bug-retry-timeout-of-a-backlog.md)
 - [A range in a write transaction stopped all writes](bug-scan-in-write.md)
+- [A member near its share stopped all writes](bug-share-check-stops-writes.md)
 - [Another process of the same key starves a write](bug-shared-fence-starves-write.md)
 - [One member used up the cluster's request IDs, sessions and leases](bug-shared-quotas.md)
 - [SIGHUP ended a write without its fence](bug-sighup-leaves-no-fence.md)
@@ -382,6 +383,7 @@ An entry describes the code of its time, and names any later entry that has repl
 - [A restore left the outbox behind, and a leaf deleted one that was moved in](bug-restore-strands-outbox.md)
 - [A read by time skipped events during a backfill](bug-since-during-backfill.md)
 - [A read with a start time reported a missing range as empty](bug-since-hides-missing-range.md)
+- [`--since` skipped restored events with times after the restore's](bug-since-skips-restored-events.md)
 - [Slow readers and paused uploads keep what other callers need](bug-slow-callers-hold-shared-slots.md)
 - [A local read could show a lease that the client had seen end](bug-spare-result-not-in-floor.md)
 - [A watch's progress on a node that was cut off looked normal](bug-stale-watch-progress.md)
@@ -423,6 +425,7 @@ An entry describes the code of its time, and names any later entry that has repl
 - [A replayed JSON `Lock` looked like a new hold](bug-json-lock-replay-unmarked.md)
 - [A job above 6 MiB blocked its queue](bug-large-job-blocks-queue.md)
 - [A job above 4 MB could be claimed, but not retried](bug-large-job-cannot-be-retried.md)
+- [One leaf's large response ended another leaf's lease](bug-large-response-holds-renewals.md)
 - [A failed or duplicate etcd lock call changed what a later call had established](bug-late-lock-attempt.md)
 - [A timed-out revocation ended a lease after a later confirmed renewal](bug-late-revocation.md)
 - [A timed-out etcd `Unlock` freed the next `Lock` of its lease](bug-late-unlock.md)
@@ -457,12 +460,15 @@ An entry describes the code of its time, and names any later entry that has repl
 - [A repeated etcd `Unlock` frees its lease's later hold](bug-repeated-unlock.md)
 - [A follower that restarted missed a claim that it had answered](bug-restart-forgets-answered-claim.md)
 - [Two processes on one lease held one lock with one token](bug-resumed-lease-shares-lock.md)
+- [The revocation of 10,000 claims pauses all writes](bug-revocation-of-claims-pauses-writes.md)
+- [A schedule of a claimed job's key dropped that job](bug-schedule-drops-claimed-job.md)
 - [SIGTERM sent a node's etcd lock waiters to the back of the queue](bug-shutdown-reorders-lock-waiters.md)
 - [1,024 skipped jobs blocked a queue](bug-skipped-jobs-block-queue.md)
 - [A client's own small writes cost it its lock on a slow link](bug-small-messages-cost-lock.md)
 - [A busy client did not notice that its lease was revoked](bug-spare-renewal-ignores-refusal.md)
 - [An abandoned revocation ended a lease after a later renewal](bug-spare-renewal-lacks-fence.md)
 - [A restore soon after two successions issued lower fencing tokens](bug-succession-ahead-of-clock.md)
+- [A succession restarted the delay of every scheduled job](bug-succession-restarts-delay.md)
 - [An ended claim returned an old job over its successor](bug-superseded-job-returns.md)
 - [A backward step of the wall clock could hide a suspend](bug-suspend-hidden-by-clock-step.md)
 - [`timeout` killed `peerlog lock`](bug-timeout-kills-lock.md)

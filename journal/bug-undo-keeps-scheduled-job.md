@@ -13,4 +13,4 @@ The error for a cancelled delay no longer advises an `undo` that has no event to
 **Test.** `TestUndoRemovesOnlyTheJobsThatTheSelectionHasScheduled`.
 
 **The first fix lost a job,** as an independent model tester showed. If the schedule had superseded a claimed job, `undo` deleted the key instead of restoring that job. A schedule records no such claim.
-So `undo` now refuses the key, unless the whole earlier log has no claim of it. `TestUndoRefusesAScheduleThatMayHaveSupersededAClaim` shows that.
+So `undo` now refuses the key, unless the whole earlier log has no claim of it. `TestUndoRevertsAScheduleDuringAndAfterItsDelay` shows that.

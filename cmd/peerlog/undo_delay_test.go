@@ -42,7 +42,7 @@ func TestUndoRemovesOnlyTheJobsThatTheSelectionHasScheduled(t *testing.T) {
 	c.requireFailure(exitNotApplied, "schedule it again", "undo", "peerlog-delayed/job/5", "--index", deletion)
 }
 
-func TestUndoRefusesAScheduleThatMayHaveSupersededAClaim(t *testing.T) {
+func TestUndoOfAScheduleRestoresTheClaimedJobThatItHasReplaced(t *testing.T) {
 	c, opened := startWithShortHistory(t)
 	commitOperations(t, opened, client.OpPut("job/1", []byte("good")))
 	claim, err := opened.Claim(t.Context(), "job/", "running/", time.Hour)
@@ -54,6 +54,8 @@ func TestUndoRefusesAScheduleThatMayHaveSupersededAClaim(t *testing.T) {
 	require.NoError(t, err)
 	require.NoError(t, opened.RevokeLease(t.Context(), holder.Lease)) // like the end of the delay
 
-	c.run(exitNotApplied, "undo", "--prefix", "job/", "--from-index", fmt.Sprint(mistake.LogIndex))
+	c.run(exitNotApplied, "undo", "--prefix", "job/", "--index", fmt.Sprint(mistake.LogIndex))
 	c.requireOutput("bad\n", "get", "job/1")
+	c.run(0, "undo", "--prefix", "job/", "--from-index", fmt.Sprint(mistake.LogIndex))
+	c.requireOutput("good\n", "get", "job/1")
 }

@@ -62,7 +62,8 @@ func (lt *leaseTable) endWithoutJobs(holder *lease, keys [][]byte) error {
 func (lt *leaseTable) deleteAttachedKey(id int64, key []byte) error {
 	lt.addChange(record.KindDelete, record.KeyValue{Key: key, ModIndex: lt.logIndex})
 	lt.deleteSystem(makeAttachmentKey(id, key))
-	return lt.claims.forgetAttemptsOfKey(key)
+	_, err := lt.claims.forgetAttemptsOfKey(key)
+	return err
 }
 
 // isWaitingForSpace reports whether all that is left of the due lease id is a return of jobs that lacks space.

@@ -67,7 +67,7 @@ func (t *txnExecution) delayJob(request *protocol.Request, id int64) (*protocol.
 	if request.Name != "" {
 		t.evaluator.attributor.annotate(put.Key, record.Annotation{Purpose: record.PurposeClaim})
 		job := record.KeyValue{Key: []byte(request.Name), Value: put.Value}
-		return response, t.evaluator.claims.recordClaim(id, put.Key, job, latestClaim{isDelayed: true})
+		return response, t.evaluator.claims.recordDelay(id, put.Key, job)
 	}
 	// The put has moved the claim to the lease id, unless its job has a newer claim.
 	jobKey, latest, err := t.evaluator.claims.findClaimedJob(id, put.Key)
@@ -80,6 +80,16 @@ func (t *txnExecution) delayJob(request *protocol.Request, id int64) (*protocol.
 	latest.isDelayed = true
 	t.evaluator.claims.putLatestClaim(jobKey, latest)
 	return response, nil
+}
+
+// recordDelay records that holderKey, on the lease id, has a new job.
+func (c *claimTable) recordDelay(id int64, holderKey []byte, job record.KeyValue) error {
+	latest, err := c.loadLatestClaim(job.Key)
+	if err != nil {
+		return err
+	}
+	isNextJob := latest.getHeldState() == jobClaimed && c.ClusterVersion() >= version.V4
+	return c.recordClaim(id, holderKey, job, latestClaim{isDelayed: true, isNextJob: isNextJob})
 }
 
 // canDelay reports whether key is the claim that request names, or whether its new job would replace no other.
@@ -153,7 +163,7 @@ func (c *claimTable) findClaimedJob(id int64, claimedKey []byte) (jobKey []byte,
 		return nil, latest, err
 	}
 	jobKey = readClaimRecord(wire.NewDecoder(stored.Value)).Key
-	if latest, err = c.loadLatestClaim(jobKey); string(latest.recordKey) != string(stored.Key) {
+	if latest, err = c.loadClaimOfRecord(jobKey, stored.Key); latest.recordKey == nil {
 		return nil, latestClaim{}, err
 	}
 	return jobKey, latest, err

@@ -32,6 +32,10 @@ func (c *claimTable) getJobState(jobKey []byte) (jobState, error) {
 	if isQueued || err != nil {
 		return jobQueued, err
 	}
+	next, err := c.loadNextJob(jobKey)
+	if next.recordKey != nil && next.supersededIndex == 0 || err != nil {
+		return jobDelayed, err
+	}
 	latest, err := c.loadLatestClaim(jobKey)
 	return latest.getHeldState(), err
 }

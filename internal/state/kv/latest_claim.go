@@ -25,6 +25,8 @@ type latestClaim struct {
 	attemptCount uint64
 	// isDelayed means that no worker has the job, and that the lease of recordKey only measures its delay.
 	isDelayed bool
+	// isNextJob means that this is stored at makeNextJobKey.
+	isNextJob bool
 }
 
 // isReturned reports whether the record describes the job that is in the queue.
@@ -63,11 +65,15 @@ func (c *claimTable) putLatestClaim(jobKey []byte, latest latestClaim) {
 		}
 		value = makeSystemKey(attemptsTag, number, value)
 	}
-	c.putSystem(makeLatestClaimKey(jobKey), value)
+	c.putSystem(latest.makeStorageKey(jobKey), value)
 	c.mayHaveClaims = new(true)
 }
 
 func (c *claimTable) loadLatestClaim(jobKey []byte) (latestClaim, error) {
+	return c.loadClaimAt(makeLatestClaimKey, jobKey)
+}
+
+func (c *claimTable) loadClaimAt(makeKey func(jobKey []byte) []byte, jobKey []byte) (latestClaim, error) {
 	if c.mayHaveClaims == nil {
 		// The overlay may have the deletes of a request that is rolled back later. putLatestClaim covers its puts.
 		hasClaims := false
@@ -83,20 +89,20 @@ func (c *claimTable) loadLatestClaim(jobKey []byte) (latestClaim, error) {
 	if !*c.mayHaveClaims {
 		return latestClaim{}, nil
 	}
-	stored, _, err := c.overlay.Get(makeLatestClaimKey(jobKey), systemQuery)
+	stored, _, err := c.overlay.Get(makeKey(jobKey), systemQuery)
 	return decodeLatestClaim(stored.Value), err
 }
 
 // forgetAttempts precedes a put or delete of previous. If that is a returned job, the key's next job is a new one.
-func (c *claimTable) forgetAttempts(previous *record.KeyValue) error {
+func (c *claimTable) forgetAttempts(previous *record.KeyValue) (wasReturned bool, err error) {
 	// returnJobs puts version 1, and a restore raises that of a leased key.
 	if previous.Version != 1 && previous.Lease == 0 {
-		return nil
+		return false, nil
 	}
 	return c.forgetAttemptsOfKey(previous.Key)
 }
 
-func (c *claimTable) forgetAttemptsOfKey(key []byte) error {
+func (c *claimTable) forgetAttemptsOfKey(key []byte) (wasReturned bool, err error) {
 	// The limits on changes bound these lookups, so they must not use up the transaction's budget for reads.
 	resumeBudget := c.overlay.work.suspendBudget()
 	latest, err := c.loadLatestClaim(key)
@@ -104,5 +110,5 @@ func (c *claimTable) forgetAttemptsOfKey(key []byte) error {
 	if latest.isReturned() {
 		c.deleteSystem(makeLatestClaimKey(key))
 	}
-	return err
+	return latest.isReturned(), err
 }

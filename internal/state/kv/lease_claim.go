@@ -222,14 +222,13 @@ func (c *claimTable) deleteClaim(stored record.KeyValue) (job record.KeyValue, l
 	if err != nil {
 		return job, latestClaim{}, err
 	}
-	if latest, err = c.loadLatestClaim(job.Key); err != nil {
+	if latest, err = c.loadClaimOfRecord(job.Key, stored.Key); err != nil {
 		return job, latestClaim{}, err
 	}
 	c.deleteSystem(stored.Key)
-	if !bytes.Equal(latest.recordKey, stored.Key) {
-		return job, latestClaim{}, nil
+	if latest.recordKey != nil {
+		c.deleteSystem(latest.makeStorageKey(job.Key))
 	}
-	c.deleteSystem(makeLatestClaimKey(job.Key))
 	return job, latest, nil
 }
 
@@ -283,7 +282,12 @@ func (c *claimTable) returnJobs(id int64) error {
 		// A restore ends several leases at one log index, which holds at most one change of a key.
 		latest := c.overlay.getSpace(false).find(job.Key)
 		isCurrent := claim.recordKey != nil && claim.supersededIndex == 0
-		mayReturn := isCurrent && !exists && (latest == nil || latest.ModIndex != c.logIndex)
+		mayReturn := isCurrent && (!exists || claim.isNextJob) && (latest == nil || latest.ModIndex != c.logIndex)
+		if mayReturn && claim.isNextJob {
+			if err := c.prepareNextJob(&job); err != nil {
+				return err
+			}
+		}
 		if mayReturn {
 			if mayReturn, err = c.attachReturningJob(&job, id); err != nil {
 				return err

@@ -40,8 +40,8 @@ func ListRestoreChanges(state State, members *membership.List, logIndex uint64) 
 }
 
 // ListSuccessionChanges is ListRestoreChanges for a history that the old clients adopt while they run. No lease ends,
-// and each gets its whole TTL, because its holder may rely on a renewal that state lacks. minEmbargo is 0 only if
-// state has every acknowledged write. Otherwise no lock is granted for at least that long.
+// and each but a delay gets its whole TTL, because its holder may rely on a renewal that state lacks. minEmbargo is 0
+// only if state has every acknowledged write. Otherwise no lock is granted for at least that long.
 func ListSuccessionChanges(
 	state State, members *membership.List, logIndex uint64, minEmbargo time.Duration,
 ) ([]record.Change, error) {
@@ -52,6 +52,13 @@ func ListSuccessionChanges(
 	}
 	position := state.Position()
 	for _, restored := range leases {
+		isDelay, err := e.claims.isDelayLease(restored.id)
+		if err != nil {
+			return nil, err
+		}
+		if isDelay { // nobody renews it
+			continue
+		}
 		e.cancelExpiry(makeLeaseKey(restored.id), restored.deadline)
 		e.leases.extendLease(&restored, position.ClusterTime+LeaseSlack)
 		invariants.Assert(restored.isRestored(time.Duration(computeRestoreTime(position))), "a restored lease is renewable")

@@ -17,17 +17,37 @@ func (c *claimTable) supersedeClaim(key []byte, logIndex uint64) error {
 	if latest.isReturned() { // only the restore of a damaged replica leaves a count without its job
 		c.deleteSystem(makeLatestClaimKey(key))
 	}
-	if latest.recordKey == nil || latest.supersededIndex != 0 {
+	if err != nil {
 		return err
 	}
-	latest.supersededIndex = logIndex
-	c.putLatestClaim(key, latest)
-	if err := c.endSupersededDelay(latest); err != nil {
+	next, err := c.loadNextJob(key)
+	if err != nil {
 		return err
 	}
-	claimed, _, err := c.overlay.Get(latest.recordKey[taggedKeyBytes:], userKeysQuery)
-	c.attributor.annotate(key, record.Annotation{Purpose: record.PurposeSupersede, ClaimIndex: claimed.CreateIndex})
-	return err
+	for _, held := range [...]latestClaim{next, latest} { // the last annotation counts
+		if held.recordKey == nil || held.supersededIndex != 0 {
+			continue
+		}
+		if err := c.supersedeHeldJob(key, held, logIndex); err != nil {
+			return err
+		}
+		claimed, _, err := c.overlay.Get(held.recordKey[taggedKeyBytes:], userKeysQuery)
+		if err != nil {
+			return err
+		}
+		c.attributor.annotate(key, record.Annotation{Purpose: record.PurposeSupersede, ClaimIndex: claimed.CreateIndex})
+	}
+	return nil
+}
+
+// supersedeHeldJob keeps the job of held, if it has one, from returning to jobKey.
+func (c *claimTable) supersedeHeldJob(jobKey []byte, held latestClaim, logIndex uint64) error {
+	if held.recordKey == nil || held.supersededIndex != 0 {
+		return nil
+	}
+	held.supersededIndex = logIndex
+	c.putLatestClaim(jobKey, held)
+	return c.endSupersededDelay(held)
 }
 
 // reinstateClaims follows the execution of txn. It lets each job whose key txn has deleted under the guard of its claim

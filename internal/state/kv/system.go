@@ -22,6 +22,7 @@ import (
 //	                           cluster version 2 also wrote 2 and 3 for (empty), and 4 for 1
 //	'j' lease ID | user key    key | value of the job that the user key claims
 //	'j' 0 | job key            the 'j' key of the job's newest claim, which alone returns the job;
+//	'J' job key                the delay that was scheduled during a claim of that job; see next_job.go
 //	                           latest_claim.go has what precedes it, and what remains of a returned job
 //	'u' session ID             the client's time of a session that a write has opened recently
 //	'U'                        the latest time among the 'u' keys that have expired
@@ -98,6 +99,7 @@ const (
 	tagOrigin      = 'Z'
 
 	tagClaim          = 'j'
+	tagNextJob        = 'J'
 	tagFence          = 'g'
 	tagOpening        = 'u'
 	tagOpeningHorizon = 'U'

@@ -273,7 +273,7 @@ func (t *txnExecution) executePut(operation *protocol.Operation, result *protoco
 		if err := t.evaluator.claims.supersedeClaim(operation.Key, next.CreateIndex); err != nil {
 			return err
 		}
-	} else if err := t.evaluator.claims.forgetAttempts(&previous); err != nil {
+	} else if err := t.evaluator.claims.replaceReturnedJob(&previous, t.baseIndex+1); err != nil {
 		return err
 	}
 	t.addChange(record.KindPut, next)
@@ -313,7 +313,7 @@ func (t *txnExecution) executeDelete(operation *protocol.Operation, result *prot
 		if err := t.evaluator.leases.moveAttachment(keyValue.Key, keyValue.Lease, 0, t.access); err != nil {
 			return err
 		}
-		if err := t.evaluator.claims.forgetAttempts(&keyValue); err != nil {
+		if _, err := t.evaluator.claims.forgetAttempts(&keyValue); err != nil {
 			return err
 		}
 		t.addChange(record.KindDelete, record.KeyValue{Key: keyValue.Key})
