@@ -63,7 +63,7 @@ func (g *gatewayTracker) isGateway(link *link) bool { return g.streams[link].gat
 // getSentAfter returns the RequestID.SentAfter of an attempt of write on link. A session needs none, because the
 // cluster refuses one that it has forgotten.
 func (g *gatewayTracker) getSentAfter(write *call, link *link) time.Duration {
-	if write.effect != effectOnce || write.id.Name == "" || !g.isGateway(link) {
+	if write.effect != effectOnce || write.id.Name == "" || !g.isGateway(link) && !g.mayOutlastWindow(write) {
 		return write.id.SentAfter // that of another client, for purposePassOn
 	}
 	if min(link.version, link.view.ClusterVersion) < version.V4 { // the gateway or the leader may lack the field
