@@ -12,9 +12,10 @@ import (
 // its RequestID.SessionTime. No clock is trusted for that: a wrong one only causes refusals, after which the client
 // uses KindOpenSession.
 const (
-	// maxOpeningSkew keeps one client's time from raising the horizon above the times of the others.
-	maxOpeningSkew = time.Minute
-	// openingRetention is more than twice maxOpeningSkew, so the horizon stays below every accepted time.
+	// maxOpeningSkew bounds how long a client whose clock is ahead occupies one of maxOpenings.
+	maxOpeningSkew = 30 * time.Minute
+	// openingRetention starts at the session's time if that is ahead, so the horizon stays that far behind the leader's
+	// clock, and no client's time raises it above the times of the others.
 	openingRetention = 3 * time.Minute
 	maxOpenings      = 100_000
 )
@@ -45,7 +46,8 @@ func (t *sessionTable) loadOrOpenSession(write *Write) (*session, error) {
 	}
 	key := makeOpeningKey(id.Session)
 	t.putSystem(key, wire.AppendUint(nil, id.SessionTime))
-	t.scheduleExpiry(key, t.now+openingRetention)
+	lead := max(time.UnixMilli(int64(id.SessionTime)).Sub(t.getWallTime()), 0)
+	t.scheduleExpiry(key, t.now+lead+openingRetention)
 	return t.loadSession(id.Session, &write.Access)
 }
 
