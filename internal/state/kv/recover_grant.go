@@ -10,6 +10,10 @@ import (
 // authorizeMemberChange requires an admin, except from a holder of the recover grant that only gives that grant up.
 // Nobody else could take it from a sole holder that is no admin.
 func (a *Access) authorizeMemberChange(change *protocol.MemberChange) error {
+	// Only the leader sets Enrolment. It may be a promoted standby, which is no admin.
+	if change != nil && change.Enrolment != nil && a.Sender.Role == membership.RoleVoter {
+		return nil
+	}
 	if change != nil && a.Sender == a.Principal && a.Principal.Recover && len(change.Update) == 1 &&
 		len(change.Add)+len(change.Remove) == 0 {
 		revoked := *a.Principal
