@@ -277,6 +277,7 @@ An entry describes the code of its time, and names any later entry that has repl
 - [Another process of the same key starves a write](bug-shared-fence-starves-write.md)
 - [One member used up the cluster's request IDs, sessions and leases](bug-shared-quotas.md)
 - [SIGHUP ended a write without its fence](bug-sighup-leaves-no-fence.md)
+- [A write with a short window applied twice after a slow upload](bug-slow-uplink-repeats-window-id.md)
 - [A clock difference of 15 s refused every UUIDv7 of a busy member](bug-small-skew-refuses-uuids.md)
 - [An error of `DeleteInSteps` lacked an outcome](bug-stepwise-delete-errors.md)
 - [A delete in steps dropped its guard, and could not be undone by the runbook](bug-stepwise-delete.md)
@@ -284,6 +285,7 @@ An entry describes the code of its time, and names any later entry that has repl
 - [A put with a TTL and a request ID conflicted with its own repetition](bug-ttl-put-conflicts-with-itself.md)
 - [A command repeated a write that may have applied](bug-unknown-outcome-taken-for-refusal.md)
 - [The client resent a write after the window of its request ID](bug-window-id-resent.md)
+- [With a wrong clock, a client's first write got an unknown outcome in a failover](bug-wrong-clock-fails-first-write.md)
 
 ### Clients, reads and watches
 
@@ -751,6 +753,7 @@ An entry describes the code of its time, and names any later entry that has repl
 - [A repeated `member update` printed a change that it had not made](bug-member-update-replay-count.md)
 - [The status and the alerts missed full disks, a leading standby and a stuck depot](bug-monitoring-hides-problems.md)
 - [The documented Prometheus setup failed, and paged for a healthy cluster](bug-prometheus-example.md)
+- [`join` and `key rotate` failed while a promoted standby led](bug-promoted-standby-refuses-enrolment.md)
 - [A recovery made a former key valid again, and locked the device out](bug-recovery-undoes-key-rotation.md)
 - [A follower that was removed just after its rotation kept running](bug-removed-rotated-follower-keeps-running.md)
 - [`--replace-data` moved a mount point aside, and a reboot brought the old cluster's files back](bug-replace-data-moves-mount.md)

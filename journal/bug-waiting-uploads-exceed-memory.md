@@ -10,4 +10,7 @@ Leaving the upload unread would not help, because its stream buffers 2 MiB.
 
 **Cost.** A refused leaf sends its upload again, apart from the parts that the upstream has kept.
 
-**Test.** `TestUpstreamRefusesUploadsBeyondItsMemory`.
+**That was not enough on a busy machine.** A leaf sent all of its parts at once, and they waited in the stream's buffer, which no limit counted, until the handler ran and refused them. The assembled copy also grew by doubling.
+The start of a large upload now announces its size. The upstream reserves and allocates that before it asks for any part, and counts unread input toward `unread_bytes`, which covers the leaves of version 3. The same 120 uploads now reach 93 MB.
+
+**Tests.** `TestUpstreamRefusesUploadsBeyondItsMemory` and `TestUpstreamRefusesALargeUploadBeforeItsFirstPart`.

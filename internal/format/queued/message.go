@@ -19,7 +19,7 @@ import (
 //	leaf to upstream, on a StreamUpload:
 //	  FrameUpload (upload)        -> FrameProgress..., FrameDone (Result)
 //	  from version 4 on, for a large upload:
-//	  FrameUploadStart (SHA-256)  -> FrameUploadOffset (bytes that the upstream has)
+//	  FrameUploadStart (SHA-256, size) -> FrameUploadOffset (bytes that the upstream has)
 //	  FrameUploadPart..., FrameUpload (empty) -> FrameProgress..., FrameDone (Result)
 //
 // The leaf refuses a write, if at all, before FramePosition. The caller has then signed nothing, so that refusal

@@ -29,8 +29,8 @@ const (
 // exchangeParts is ExchangeFrames for an upload, of which it sends only what the upstream lacks.
 func exchangeParts(stream queued.Stream, upload []byte) ([]byte, error) {
 	digest := sha256.Sum256(upload)
-	reply, err := queued.ExchangeFrames(
-		stream, queued.FrameUploadStart, digest[:], queued.FrameUploadOffset, uploadTimeout)
+	start := wire.AppendUint(digest[:], uint64(len(upload)))
+	reply, err := queued.ExchangeFrames(stream, queued.FrameUploadStart, start, queued.FrameUploadOffset, uploadTimeout)
 	if err != nil {
 		return nil, err
 	}
@@ -106,13 +106,20 @@ func (p *partialUploads) deleteUpload(leaf identity.Key) {
 	p.deleteLocked(leaf)
 }
 
-// receiveParts returns the whole upload whose FrameUploadStart has digest. The leader verifies its content.
-func (p *partialUploads) receiveParts(stream queued.Stream, leaf identity.Key, digest []byte) ([]byte, error) {
-	if len(digest) != sha256.Size {
-		return nil, protocol.Errorf(protocol.CodeInvalidArgument, "the digest of an upload has %d bytes", len(digest))
+// receiveParts returns the whole upload whose FrameUploadStart has the payload start. The leader verifies its content.
+// It reserves the whole size first, so a leaf that is refused sends no part.
+func (p *partialUploads) receiveParts(reserving *reservingStream, leaf identity.Key, start []byte) ([]byte, error) {
+	stream, decoder := reserving.Stream, wire.NewDecoder(start)
+	digest, sizeBytes := string(decoder.ReadRaw(sha256.Size)), decoder.ReadUint()
+	if decoder.Finish() != nil || sizeBytes > maxUploadFrameBytes {
+		return nil, protocol.Errorf(protocol.CodeTooLarge,
+			"the start of an upload has %d bytes, and announces %d", len(start), sizeBytes)
+	}
+	if err := reserving.reserveMemory(int64(sizeBytes)); err != nil {
+		return nil, err
 	}
 	// The stream has its own copy, so that an upload which is evicted meanwhile still completes.
-	upload := p.addPart(leaf, string(digest), 0, nil)
+	upload := append(make([]byte, 0, sizeBytes), p.addPart(leaf, digest, 0, nil)...)
 	if err := queued.SendFrame(stream, queued.FrameUploadOffset, wire.AppendUint(nil, uint64(len(upload)))); err != nil {
 		return nil, err
 	}
@@ -123,11 +130,11 @@ func (p *partialUploads) receiveParts(stream queued.Stream, leaf identity.Key, d
 			return nil, err
 		case frameType == queued.FrameUpload:
 			return upload, nil
-		case frameType != queued.FrameUploadPart || len(upload)+len(part) > maxUploadFrameBytes:
+		case frameType != queued.FrameUploadPart || uint64(len(upload)+len(part)) > sizeBytes:
 			return nil, protocol.Errorf(protocol.CodeTooLarge,
 				"a part of an upload has frame type %d and ends at byte %d", frameType, len(upload)+len(part))
 		}
-		p.addPart(leaf, string(digest), len(upload), part)
+		p.addPart(leaf, digest, len(upload), part)
 		upload = append(upload, part...)
 	}
 }

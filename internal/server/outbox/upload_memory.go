@@ -23,11 +23,18 @@ func (s *reservingStream) ReadFrameWithin(timeout time.Duration) (frameType uint
 	if frameType, payload, err = s.Stream.ReadFrameWithin(timeout); err != nil {
 		return 0, nil, err
 	}
-	if !s.memory.TryAcquire(int64(len(payload))) {
-		return 0, nil, errUploadMemoryUsed
+	if err := s.reserveMemory(int64(len(payload))); err != nil {
+		return 0, nil, err
 	}
-	s.reservedBytes += int64(len(payload))
 	return frameType, payload, nil
+}
+
+func (s *reservingStream) reserveMemory(sizeBytes int64) error {
+	if !s.memory.TryAcquire(sizeBytes) {
+		return errUploadMemoryUsed
+	}
+	s.reservedBytes += sizeBytes
+	return nil
 }
 
 func (s *reservingStream) releaseMemory() { s.memory.Release(s.reservedBytes) }

@@ -106,7 +106,7 @@ func RegisterForwarder(keyed *transport.Transport, submit UploadFunc, memoryByte
 		inFlight: semaphore.NewWeighted(maxForwardedBytes), latest: map[identity.Key]*transport.Stream{},
 	}
 	f.partial.byLeaf = map[identity.Key]*partialUpload{}
-	memoryBytes = max(memoryBytes, maxUploadFrameBytes)
+	memoryBytes = max(memoryBytes, maxUploadFrameBytes+uploadOverheadBytes)
 	f.memory, f.partial.maxBytes = semaphore.NewWeighted(memoryBytes), int(min(memoryBytes, maxPartialBytes))
 	f.handlers.Handle(transport.StreamUpload, f.serveUpload)
 	return f
@@ -120,6 +120,7 @@ func (f *Forwarder) serveUpload(ctx context.Context, stream *transport.Stream) {
 		queued.SendOutcome(stream, nil, protocol.Errorf(protocol.CodePermissionDenied, "only a leaf has an outbox"))
 		return
 	}
+	f.transport.LimitInput(stream, stream.Peer())
 	defer f.replaceStream(stream)()
 	defer context.AfterFunc(ctx, func() { stream.Close() })()
 	reserving := &reservingStream{Stream: stream, memory: f.memory}
