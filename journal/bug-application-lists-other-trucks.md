@@ -11,8 +11,11 @@ For other clients, a prefix is served if a rarer leaf covers the client's part o
 Without that last change, `maps/north/` was as rare as `truck/7/`, and every other application listed truck 7.
 The first fix added those holders to the count. An independent model tester showed that two depots with `truck/` then made `truck/1/` as common as `maps/`.
 
-**Limit.** An application with another name is told from a dispatcher only by rarity, which ties in a fleet of two trucks. The application of a removed truck has no leaf, and is still listed by every leaf with a shared prefix.
+Rarity ties in a fleet of two trucks. So if a client has several prefixes, few leaves overlap them and one holds them all, the projection uses the rule of `MayLocate` itself, and also keeps the depots.
+The application of a removed truck had no leaf to serve its shared prefix, so it listed every truck. A client whose name ends in `-app`, and whose leaf is missing, now skips the prefixes that several leaves share, unless those leaves hold all that it reads.
+
+**Limit.** After its truck's removal, an application with another name still lists the other trucks, and so does any if only one truck is left. Its grants alone are those of a client that has a reason to use them.
 
 **Cost.** An application that is named after its leaf can no longer read from a second leaf with `--node`. A client with another name can.
 
-**Tests.** `TestApplicationOfATruckLearnsOfNoOtherTruck` and `TestDepotsThatHoldEveryTruckMakeNoSharedPrefixRare`.
+**Tests.** `TestApplicationOfATruckLearnsOfNoOtherTruck`, `TestApplicationOfARemovedTruckLearnsOfNoOtherTruck` and `TestDepotsThatHoldEveryTruckMakeNoSharedPrefixRare`.

@@ -24,7 +24,7 @@ const (
 	// NamePlaceholder stands for the member's name in a prefix template.
 	NamePlaceholder = "{name}"
 	// ApplicationSuffix and the name of a leaf form the name of its application's client.
-	ApplicationSuffix = "-app"
+	ApplicationSuffix = membership.ApplicationSuffix
 
 	// MaxLifetime bounds Policy.Lifetime.
 	MaxLifetime = 366 * 24 * time.Hour

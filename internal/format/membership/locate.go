@@ -2,6 +2,7 @@ package membership
 
 import (
 	"slices"
+	"strings"
 
 	"github.com/delvane/peerlog/internal/base/identity"
 )
@@ -22,7 +23,7 @@ func (l *List) MayLocate(requester, target identity.Key) bool {
 	case l.IsServedByOwnLeaf(member) && !slices.Contains(slices.Collect(ListNameStems(member.Name)), leaf.Name):
 		return false
 	default:
-		return l.isUsefulLeaf(leaf, member.Read)
+		return l.IsUsefulLeaf(member, leaf, l.byRole[RoleLeaf])
 	}
 }
 
@@ -33,15 +34,26 @@ func (l *List) IsServedByOwnLeaf(client *Member) bool {
 		return false
 	}
 	for name := range ListNameStems(client.Name) {
-		if leaf := l.FindByName(name); leaf != nil && leaf.Role == RoleLeaf && leaf.Read.covers(client.Read) {
+		if leaf := l.FindByName(name); leaf != nil && leaf.Role == RoleLeaf && leaf.HoldsAllOf(client) {
 			return true
 		}
 	}
 	return false
 }
 
-// isUsefulLeaf reports whether a client that may read granted has a reason to read from leaf.
-func (l *List) isUsefulLeaf(leaf *Member, granted Prefixes) bool {
+// ApplicationSuffix follows the name of a leaf in that of its application.
+const ApplicationSuffix = "-app"
+
+// IsApplicationWithoutLeaf reports whether client has the name of a leaf's application, and l lacks that leaf.
+func (l *List) IsApplicationWithoutLeaf(client *Member) bool {
+	leafName, isApplication := strings.CutSuffix(client.Name, ApplicationSuffix)
+	return isApplication && l.FindByName(leafName) == nil
+}
+
+// IsUsefulLeaf reports whether client has a reason to read from leaf.
+// leaves must include each one that holds a key which client may read.
+func (l *List) IsUsefulLeaf(client, leaf *Member, leaves []*Member) bool {
+	granted := client.Read
 	served := granted.intersect(leaf.Read)
 	switch {
 	case granted.covers(AllPrefixes):
@@ -52,9 +64,21 @@ func (l *List) isUsefulLeaf(leaf *Member, granted Prefixes) bool {
 		return true
 	}
 	// All trucks may hold one common prefix. The client of one gets that and more from its own leaf.
-	return !slices.ContainsFunc(l.FilterByRole(RoleLeaf), func(other *Member) bool {
-		return other.Read.covers(served) && !served.covers(granted.intersect(other.Read))
+	// If that leaf was removed, the prefix is known as common by another holder with other keys.
+	hasNoLeaf := l.IsApplicationWithoutLeaf(client)
+	return !slices.ContainsFunc(leaves, func(other *Member) bool {
+		return other.Read.covers(served) &&
+			(hasNoLeaf && !other.Read.covers(leaf.Read) || !served.covers(granted.intersect(other.Read)))
 	})
+}
+
+// HoldsAllOf reports whether the leaf m holds every key that client may read.
+func (m *Member) HoldsAllOf(client *Member) bool { return m.Read.covers(client.Read) }
+
+// OverlapsWithEachPrefix reports whether each prefix of the leaf m has a key that client may read.
+func (m *Member) OverlapsWithEachPrefix(client *Member) bool {
+	isForeign := func(prefix string) bool { return len(client.Read.intersect(Prefixes{prefix})) == 0 }
+	return !slices.ContainsFunc(m.Read, isForeign)
 }
 
 // LeafFinder finds the leaf on whose machine a client probably runs.

@@ -76,8 +76,8 @@ func newIndex(list *membership.List) *index {
 	reads := newPrefixRelation(x, leaves, (*membership.Member).GetReadPrefixes)
 	var writes *prefixRelation
 	for _, client := range narrowClients {
-		if !list.IsServedByOwnLeaf(client.member) {
-			client.related = reads.addClient(client)
+		if !list.IsServedByOwnLeaf(client.member) && !x.relateAmongFewLeaves(client, reads.holders) {
+			client.related = reads.addClient(client, list.IsApplicationWithoutLeaf(client.member))
 		}
 		x.relateByName(client)
 		// A leaf's etcd listener forwards writes. A client that reads from some leaf would use that one.
@@ -85,7 +85,7 @@ func newIndex(list *membership.List) *index {
 			if writes == nil {
 				writes = newPrefixRelation(x, leaves, (*membership.Member).GetWritePrefixes)
 			}
-			writes.addClient(client)
+			writes.addClient(client, false)
 		}
 	}
 	return x
@@ -95,11 +95,41 @@ func newIndex(list *membership.List) *index {
 func (x *index) relateByName(client *entry) {
 	for name := range membership.ListNameStems(client.member.Name) {
 		if member := x.list.FindByName(name); member != nil && member.Role == membership.RoleLeaf {
-			leaf := x.entries[member.Key]
-			client.related = append(client.related, &memberSet{entries: []*entry{leaf}, hash: leaf.hash})
-			leaf.related = append(leaf.related, &memberSet{entries: []*entry{client}, hash: client.hash})
+			relatePair(client, x.entries[member.Key])
 		}
 	}
+}
+
+func relatePair(client, leaf *entry) {
+	client.related = append(client.related, &memberSet{entries: []*entry{leaf}, hash: leaf.hash})
+	leaf.related = append(leaf.related, &memberSet{entries: []*entry{client}, hash: client.hash})
+}
+
+// relateAmongFewLeaves applies the rule of MayLocate itself to a client with several prefixes, if only a few leaves
+// overlap them and one of those holds them all. Among so few, a common prefix may be as rare as the client's own.
+func (x *index) relateAmongFewLeaves(client *entry, holders *membership.HolderIndex) (isApplied bool) {
+	if len(client.member.Read) < 2 {
+		return false
+	}
+	var leaves []*membership.Member
+	for index := range holders.FindOverlapping(client.member.Read) {
+		group := holders.Groups[index].Leaves
+		if len(leaves)+len(group) > maxExaminedHolders {
+			return false
+		}
+		leaves = append(leaves, group...)
+	}
+	if !slices.ContainsFunc(leaves, func(leaf *membership.Member) bool { return leaf.HoldsAllOf(client.member) }) {
+		return false
+	}
+	for index, leaf := range leaves {
+		// A depot that holds truck/ has no prefix that is foreign to the client, and so is no other truck.
+		isRelated := x.list.IsUsefulLeaf(client.member, leaf, leaves) || leaf.OverlapsWithEachPrefix(client.member)
+		if isRelated && !slices.Contains(leaves[:index], leaf) {
+			relatePair(client, x.entries[leaf.Key])
+		}
+	}
+	return true
 }
 
 // computeFingerprint returns a value that changes whenever the projection of receiver does.

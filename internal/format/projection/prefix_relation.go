@@ -68,7 +68,8 @@ func newPrefixRelation(
 }
 
 // addClient adds client to the projections of its leaves, and returns those leaves.
-func (r *prefixRelation) addClient(client *entry) (leafSets []*memberSet) {
+// With hasNoLeaf, the client skips a prefix as if its removed leaf still served it, unless a holder has all it reads.
+func (r *prefixRelation) addClient(client *entry, hasNoLeaf bool) (leafSets []*memberSet) {
 	r.overlapping = slices.AppendSeq(r.overlapping[:0], r.holders.FindOverlapping(r.getPrefixes(client.member)))
 	slices.SortFunc(r.overlapping, func(a, b int) int { return cmp.Or(cmp.Compare(r.ranks[a], r.ranks[b]), a-b) })
 	r.overlapping = slices.Compact(r.overlapping)
@@ -78,7 +79,8 @@ func (r *prefixRelation) addClient(client *entry) (leafSets []*memberSet) {
 	clear(r.servedCounts)
 	for _, index := range r.overlapping {
 		holders, group := &r.holders.Groups[index], &r.groups[index]
-		if r.isServed(r.getPrefixes(client.member), index) {
+		isCommon := hasNoLeaf && len(holders.Leaves) > 1 && !holders.Leaves[0].HoldsAllOf(client.member)
+		if isCommon || r.isServed(r.getPrefixes(client.member), index) {
 			group.skippingClients.add(client)
 			leafSets = append(leafSets, &group.rarestLeaves)
 			continue

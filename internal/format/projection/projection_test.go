@@ -190,8 +190,9 @@ func TestApplicationOfATruckLearnsOfNoOtherTruck(t *testing.T) {
 		"wider shared prefix":    {sharedOf7: "maps/", sharedOfOthers: "maps/north/"},
 		"earlier second holder":  {sharedOf7: "maps/", sharedOfOthers: "maps/", hasDisplay: true},
 	} {
-		// With two trucks and a display no prefix is rarer than another, so only the names tell whose a client is.
-		for applicationFormat, truckCount := range map[string]int{"truck-%d-app": 2, "app-%d": 5} {
+		// With two trucks and a display no prefix is rarer than another. Twenty are too many to examine one by one.
+		truckCounts := map[string]int{"truck-%d-app": 2, "scanner-%d": 2, "app-%d": 5, "tablet-%d": 20}
+		for applicationFormat, truckCount := range truckCounts {
 			var members []membership.Member
 			if test.hasDisplay {
 				members = append(members, newMember("display", membership.RoleLeaf, "truck/7/"))
@@ -224,4 +225,19 @@ func TestDepotsThatHoldEveryTruckMakeNoSharedPrefixRare(t *testing.T) {
 		newMember("depot-1", membership.RoleLeaf, "truck/"), newMember("depot-2", membership.RoleLeaf, "truck/"))
 	expected := slices.Concat(commonNames, []string{"truck-1", "app-1", "depot-1", "depot-2"})
 	require.Equal(t, expected, listNames(Project(list, getKey("app-1"))))
+}
+
+func TestApplicationOfARemovedTruckLearnsOfNoOtherTruck(t *testing.T) {
+	for _, truckCount := range []int{2, 20} {
+		list := newFleet(t, truckCount,
+			newMember("stolen-app", membership.RoleClient, "maps/", "truck/stolen/"),
+			newMember("dispatch-app", membership.RoleClient, "truck/", "jobs/"),
+			newMember("viewer-app", membership.RoleClient, "maps/"))
+		truck := getKey("truck-1")
+		for name, expected := range map[string]bool{"stolen-app": false, "dispatch-app": true, "viewer-app": true} {
+			require.Equal(t, expected, Project(list, getKey(name)).FindByKey(truck) != nil, name)
+			require.Equal(t, expected, Project(list, truck).FindByName(name) != nil, name)
+			require.Equal(t, expected, list.MayLocate(getKey(name), truck), name)
+		}
+	}
 }
