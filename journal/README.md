@@ -763,6 +763,7 @@ An entry describes the code of its time, and names any later entry that has repl
 - [`status` showed a leaf as offline just after `wait` had succeeded](bug-status-after-wait.md)
 - [A cut-off leaf's own page showed a lag of 0](bug-status-lag-of-cut-off-node.md)
 - [`status` showed an older report of an offline leaf as its last](bug-status-older-report.md)
+- [`status` did not report a copy of a running truck](bug-status-omits-copied-truck.md)
 - [The status page showed outdated or misleading states as fact](bug-status-page-outdated-state.md)
 - [On a slow link, a read of the log blames a running voter](bug-status-query-on-slow-link.md)
 - [`/status` understated the staleness](bug-status-staleness-order.md)

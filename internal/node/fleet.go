@@ -59,6 +59,10 @@ func (i *instance) getReport() fleet.Report {
 	report := fleet.Report{
 		Key: status.Key, Version: status.Version, IsReady: status.IsReady, Note: status.formatFleetNote(),
 	}
+	if len(status.KeyWarnings) > 0 {
+		status.KeyWarnings = nil
+		report.RestrictedNote = new(status.formatFleetNote())
+	}
 	if status.Role != membership.RoleRelay { // its index moves only with the member list
 		report.LogIndex = status.LogIndex
 	}

@@ -87,6 +87,8 @@ type Status struct {
 	LimitWarnings []string `json:"limit_warnings,omitempty"`
 	// ConfigWarnings has a line for each setting that has no effect with the current members.
 	ConfigWarnings []string `json:"config_warnings,omitempty"`
+	// KeyWarnings has a line for each member whose key two running processes have presented in the last minute.
+	KeyWarnings []string `json:"key_warnings,omitempty"`
 
 	Succession *SuccessionStatus `json:"succession,omitempty"`
 	// Outbox is set on a leaf.
@@ -116,8 +118,10 @@ type VoterStatus struct {
 	IsLearner  bool   `json:"learner"`
 }
 
-// ListWarnings returns the warnings about limits and settings.
-func (s *Status) ListWarnings() []string { return slices.Concat(s.LimitWarnings, s.ConfigWarnings) }
+// ListWarnings returns the warnings about keys, limits and settings.
+func (s *Status) ListWarnings() []string {
+	return slices.Concat(s.KeyWarnings, s.LimitWarnings, s.ConfigWarnings)
+}
 
 func (p *process) getIdentityStatus() Status {
 	return Status{
@@ -199,6 +203,9 @@ func (i *instance) getReplicaStatus() Status {
 	status.Succession = i.getSuccessionStatus()
 	status.LimitWarnings = i.limits.ListWarnings(i.getOwnerName)
 	status.ConfigWarnings = i.configWarnings.list()
+	for _, key := range i.transport.ListDuplicateKeys() {
+		status.KeyWarnings = append(status.KeyWarnings, "two processes use the key of "+i.getOwnerName(key))
+	}
 	if status.IsLeader {
 		status.ConfigWarnings = slices.Concat(status.ConfigWarnings,
 			listOutdatedCandidates(i.store.Members(), status.ClusterVersion, i.transport.GetPeerVersion))
@@ -259,7 +266,7 @@ func (i *instance) encodeStatusFor(caller service.Caller) []byte {
 	case !fleet.MayViewFleet(members.FindByKey(caller.Key)):
 		status.Peers, status.Voters, status.Children = []transport.PeerStatus{}, nil, nil
 		status.OmittedLeafCount = 0
-		status.ConsumerGroups, status.Archives = nil, nil
+		status.ConsumerGroups, status.Archives, status.KeyWarnings = nil, nil, nil
 	}
 	document, _ := json.Marshal(status) // Status has no field that can fail
 	return document

@@ -43,6 +43,8 @@ type endpoint struct {
 	listener  net.Listener
 	peers     map[peerID]*peer
 	clock     runClock
+	// duplicatePeers includes each peer for which hasDuplicate is true.
+	duplicatePeers []*peer
 	// rotatedSeeds have been reached through a rotation proof. The next start may need them, so none counts as removed.
 	rotatedSeeds []identity.Key
 	roster

@@ -163,3 +163,18 @@ func (t *Transport) addStatusLocked(status PeerStatus, peer *peer) PeerStatus {
 	}
 	return status
 }
+
+// ListDuplicateKeys returns the keys whose PeerStatus has HasDuplicate. It visits no other peer.
+func (t *Transport) ListDuplicateKeys() (keys []identity.Key) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.pruneDuplicatePeersLocked()
+	for _, peer := range t.duplicatePeers {
+		keys = append(keys, peer.id.key)
+	}
+	return keys
+}
+
+func (e *endpoint) pruneDuplicatePeersLocked() {
+	e.duplicatePeers = slices.DeleteFunc(e.duplicatePeers, func(listed *peer) bool { return !listed.hasDuplicate() })
+}

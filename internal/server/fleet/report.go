@@ -17,6 +17,8 @@ type Report struct {
 	HasFailed bool
 	// Note says what the node is waiting for, if anything.
 	Note string
+	// RestrictedNote, if not nil, replaces Note for a requester that may not view the fleet. It is not sent.
+	RestrictedNote *string
 	// LogIndex is 0 on a relay, and until the node is readable.
 	LogIndex uint64
 	// OldestLogIndex and OldestTime say how far back the node's log reaches. Each is zero if unknown.

@@ -173,6 +173,9 @@ func (s *Server) buildReply(request query, members *membership.List, requester *
 	}
 	if !reply.isPermitted {
 		reply.voter.DiskHeadroomBytes, reply.voter.IsFreeingLog = 0, false
+		if own := &reply.reports[0]; own.RestrictedNote != nil {
+			own.Note = *own.RestrictedNote
+		}
 	}
 	return reply
 }
