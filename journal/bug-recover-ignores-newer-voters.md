@@ -12,4 +12,7 @@ The two new voters kept working behind the partition, so two clusters acknowledg
 
 **Cost.** A seed that was replaced before the voters kept links must be named once, by the first digits of its key.
 
-**Test.** `TestVotersThatOnlyTheClientKnowsMustBeStopped`.
+**A refusal that this fix caused.** I later read the rule for stale seeds. They only add keys to name and to retire, with one exception:
+a new voter of `--add-voters` that the seeds named already counted as an absent voter, although it ran, and the command refused. Such a voter is now added if it answers as an empty one does.
+
+**Tests.** `TestVotersThatOnlyTheClientKnowsMustBeStopped`, `TestNewVoterThatASeedNamesIsAddedOnlyIfItRuns`.

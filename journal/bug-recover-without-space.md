@@ -10,6 +10,6 @@ A backup's holder also keeps the file. Each other voter needs a copy, and the lo
 
 **Fix.** Each node reports its three volumes, its leased bytes and its segments. The command adds up each participant's peak by file system, with a margin of an eighth.
 
-**Cost.** It refuses some recoveries that would just have fitted. A new voter of `--add-voters` answers no query, so its space is not checked.
+**Cost.** It refuses some recoveries that would just have fitted. The new voters of `--add-voters` got [their check later](bug-recover-ignores-space-of-new-voters.md).
 
 **Test.** `TestProposalNeedsSpaceForThePeakOfEachParticipant`.

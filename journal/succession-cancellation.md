@@ -19,12 +19,25 @@ The refusal is an empty file with the plan's ID, so the record keeps its format.
 
 ## What the model shows
 
-`models/succession` has two more scenarios, with 13,748 and 57,804 states, and the invariant that no endorser of a complete plan runs in its parent. Each of these variants breaks it:
+`models/succession` has scenarios with cancellations, and the invariant that no endorser of a complete plan runs in its parent. Each of these variants breaks it:
 
 - A participant resumes with no refusal, or the refusal is not durable.
 - A node that has retired for a later plan refuses an earlier one. It does not remember that it has endorsed that one.
-- A participant resumes from a plan that supersedes another. The earlier plan may be complete, and its participants are not recorded. So a recovery that was interrupted twice cannot be cancelled.
+- A participant resumes from a plan that supersedes another. The earlier plan may be complete.
 
 The model has no disks. A participant that endorsed and was then erased can still refuse, just as it can endorse a second plan.
 
-**Tests.** `TestRecoverCancelsAPlanOnceTheAbsentVotersHaveReturned`, `TestOnlyAParticipantsRefusalCancelsItsPlan`.
+## Two more cases
+
+At first a recovery could not be cancelled once it was interrupted twice, or once every participant had retired. Both had one cause: a node did not record what it had signed, so it had to assume the worst.
+
+A node now lists each plan in the file `succession.endorsed` before it signs it. It resumes with a refusal of each listed plan, and itself refuses the one for which it has retired.
+A participant signs only after the restart that follows its retirement, which is most of the time in which a command can be interrupted. Until then its list is empty, so it resumes with no refusal, and can then refuse for the others.
+Only a key with the recover grant may ask for that, because no refusal shows that the cluster has a leader.
+
+The model now has the retirement and the signature as two steps, and a third scenario with three plans. The three have 12,876, 62,349 and 67,912 states. A node that needs a refusal of only its last plan breaks the invariant.
+
+**What cannot be cancelled** is a plan that every participant has signed. The command may have all signatures, and the nodes cannot tell a dead command from a paused one, so that plan is a successor.
+Neither can the second retirement of a node of protocol version 3, which has recorded nothing. A node that is downgraded and upgraded again within one retirement may have signed without a record, so do not cancel then.
+
+**Tests.** `TestRecoverCancelsAPlanOnceTheAbsentVotersHaveReturned`, `TestRecoverCancelsARecoveryThatWasInterruptedTwice`, `TestRecoverCancelsAPlanThatEveryParticipantHasRetiredForButNotSigned`, `TestOnlyAParticipantsRefusalCancelsItsPlan`.

@@ -68,7 +68,8 @@ It refuses in these cases:
   - The backup lacks retained events that the successor cannot copy from a running node. Omit --from, or pass
     --ignore-other-survivors.
   - The node with the newest log lacks space for two copies of the live data, or every voter lacks it for three
-    times the backup. Each other voter needs space for one copy, and for the log that it lacks. Free that space.
+    times the backup. Each other voter, also a new one, needs space for one copy, and for the log that it
+    lacks. Free that space.
   - The successor's voters cannot reach each other, or a follower that they copy from. Repair the path, or stop
     the node that is cut off.
   - A running voter has version 2. Upgrade it or stop it.

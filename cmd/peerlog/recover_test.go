@@ -358,6 +358,7 @@ func (c commandLine) interruptRecovery() (arguments []string) {
 	_, err = io.WriteString(answer, "recover\n")
 	require.NoError(t, err)
 	waitForNodeStatus(t, c.cluster.FindByName("voter-4"), isRetired)
+	c.waitForEndorsements("voter-4", 1)
 	require.NoError(t, interrupted.Process.Kill())
 	require.Error(t, interrupted.Wait())
 	return arguments

@@ -259,6 +259,7 @@ func (i *instance) newRecoveryNode() *recovery.Node {
 		Directory:  i.directory.getRecoveryDirectory(),
 		PrivateKey: i.privateKey,
 		Role:       i.role,
+		Network:    i.getNetwork(),
 		Record:     i.successions,
 		CheckReady: func() error { return *i.problem.Load() },
 	}

@@ -28,7 +28,7 @@ const (
 	variantNoRefusal          variant = "a participant resumes with no refusal"
 	variantForgetsRefusal     variant = "a participant endorses a plan that it has refused"
 	variantRetiredRefuses     variant = "a participant that has retired for another plan refuses"
-	variantResumesSuperseding variant = "a participant resumes from a plan that supersedes another"
+	variantResumesSuperseding variant = "a participant resumes with a refusal of only its last plan"
 )
 
 // explore returns the number of states, and the first violation with the steps that lead to it.

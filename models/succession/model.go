@@ -194,9 +194,12 @@ func (m *model) listRetirements(current state, index int, cluster uint8) []step 
 		return nil
 	}
 	next := current
-	next.endorsers[cluster] |= 1 << index
 	next.processes[index].retiredFor = cluster
-	return []step{{name: fmt.Sprintf("%c retires for %d", name, cluster), next: next}}
+	if m.allowsCancellation && own.retiredFor != cluster { // only a cancellation tells the two steps apart
+		return []step{{name: fmt.Sprintf("%c retires for %d", name, cluster), next: next}}
+	}
+	next.endorsers[cluster] |= 1 << index
+	return []step{{name: fmt.Sprintf("%c endorses %d", name, cluster), next: next}}
 }
 
 // listCancellations lets a process refuse a plan at any time, although a real one does so only while it has a leader.
@@ -213,16 +216,24 @@ func (m *model) listCancellations(current state, index int, cluster uint8) []ste
 		}
 		return []step{{name: fmt.Sprintf("%c refuses %d", name, cluster), next: next}}
 	}
-	mayResume := m.weakened == variantNoRefusal
-	for refuserIndex, refuser := range processNames {
-		isValid := succession.MayResume(plan, getKey(refuser)) || m.weakened == variantResumesSuperseding
-		mayResume = mayResume || isValid && current.refusers[cluster]&(1<<refuserIndex) != 0
+	var endorsed []*succession.Plan
+	for other := uint8(1); int(other) < len(m.chains); other++ {
+		isEndorsed := (current.endorsers[other]&^current.resumers[other])&(1<<index) != 0
+		if isEndorsed && (other == cluster || m.weakened != variantResumesSuperseding) {
+			endorsed = append(endorsed, m.getPlan(other))
+		}
+		if isEndorsed {
+			next.resumers[other] |= 1 << index
+		}
 	}
-	if !mayResume {
+	hasRefused := func(refused *succession.Plan, key identity.Key) bool {
+		return current.refusers[refused.Number]&(1<<strings.IndexByte(processNames, key[0])) != 0
+	}
+	if !succession.MayResume(endorsed, hasRefused) && m.weakened != variantNoRefusal {
 		return nil
 	}
 	next.processes[index].retiredFor = 0
-	next.resumers[cluster] |= 1 << index
+	next.refusers[cluster] |= 1 << index
 	return []step{{name: fmt.Sprintf("%c resumes from %d", name, cluster), next: next}}
 }
 

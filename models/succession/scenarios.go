@@ -72,6 +72,15 @@ var scenarios = []scenario{
 		failingVariants: []variant{variantRetiredRefuses, variantResumesSuperseding},
 	},
 	{
+		name: "cancellations of a recovery that was interrupted three times", voters: "abc", allowsCancellation: true,
+		plans: []planSpec{
+			{signer: newSigner, voters: "ab"},
+			{signer: newSigner, voters: "ab", superseded: []uint8{1}},
+			{signer: newSigner, voters: "a", superseded: []uint8{1, 2}},
+		},
+		failingVariants: []variant{variantNoRefusal, variantResumesSuperseding},
+	},
+	{
 		name: "two disjoint recoveries, and an old majority that returns", voters: "abcde", endsOldCluster: true,
 		plans:           []planSpec{{signer: newSigner, voters: "a"}, {signer: newSigner, voters: "b"}},
 		failingVariants: []variant{variantTakesFirst, variantVoterAwaitsChoice},

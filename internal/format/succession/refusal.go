@@ -16,13 +16,17 @@ type Refusal struct {
 }
 
 // MayRefuse reports whether a node that has retired for the plan retired, or for none if that is nil, may sign a
-// Refusal. A retired node does not know which plans it has endorsed before that one.
+// Refusal. A retired node may have endorsed that plan, or an earlier one.
 func MayRefuse(retired *Plan) bool { return retired == nil }
 
-// MayResume reports whether a node that has retired for the plan retired may return to the parent cluster, once the
-// node refuser has refused that plan. The refusal says nothing about the plans that retired supersedes.
-func MayResume(retired *Plan, refuser identity.Key) bool {
-	return len(retired.Superseded) == 0 && retired.Participants.Contains(refuser)
+// MayResume reports whether a retired node may return to the parent cluster. endorsed are the plans that it has signed
+// since it last ran, and hasRefused reports whether a key has refused a plan. The node itself then refuses the plan for
+// which it has retired.
+func MayResume(endorsed []*Plan, hasRefused func(*Plan, identity.Key) bool) bool {
+	mayComplete := func(plan *Plan) bool {
+		return !slices.ContainsFunc(plan.Participants, func(key identity.Key) bool { return hasRefused(plan, key) })
+	}
+	return !slices.ContainsFunc(endorsed, mayComplete)
 }
 
 // SignRefusal returns the refusal of plan by the holder of privateKey.
@@ -30,9 +34,13 @@ func SignRefusal(plan *Plan, privateKey identity.PrivateKey) Refusal {
 	return Refusal{Participant: privateKey.Public(), Signature: privateKey.Sign(getRefusedBytes(plan))}
 }
 
-// Cancels reports whether r is a valid refusal of plan, for which MayResume holds.
-func (r Refusal) Cancels(plan *Plan) bool {
-	return MayResume(plan, r.Participant) && r.Participant.Verify(getRefusedBytes(plan), r.Signature)
+// CancelAll reports whether refusals satisfy MayResume for endorsed.
+func CancelAll(refusals []Refusal, endorsed []*Plan) bool {
+	return MayResume(endorsed, func(plan *Plan, key identity.Key) bool {
+		return slices.ContainsFunc(refusals, func(refusal Refusal) bool {
+			return refusal.Participant == key && key.Verify(getRefusedBytes(plan), refusal.Signature)
+		})
+	})
 }
 
 func getRefusedBytes(plan *Plan) []byte { return plan.appendContent([]byte("peerlog refusal\x00")) }

@@ -15,11 +15,12 @@ func TestOnlyAParticipantsRefusalCancelsItsPlan(t *testing.T) {
 	plan := &Plan{Number: 1, Participants: voterchain.Keys{participant.Public()}}
 	refusal, err := wire.Decode(SignRefusal(plan, participant).Append(nil), ReadRefusal)
 	require.NoError(t, err)
-	require.True(t, refusal.Cancels(plan))
-	require.False(t, SignRefusal(plan, identity.GeneratePrivateKey()).Cancels(plan))
+	require.True(t, CancelAll([]Refusal{refusal}, []*Plan{plan}))
+	require.False(t, CancelAll([]Refusal{SignRefusal(plan, identity.GeneratePrivateKey())}, []*Plan{plan}))
 
-	other := &Plan{Number: 2, Participants: plan.Participants}
-	require.False(t, refusal.Cancels(other))
-	other.Superseded = []identity.ClusterID{{1}}
-	require.False(t, SignRefusal(other, participant).Cancels(other))
+	other := &Plan{Number: 2, Participants: plan.Participants, Superseded: []identity.ClusterID{{1}}}
+	require.False(t, CancelAll([]Refusal{refusal}, []*Plan{other}))
+	otherRefusal := SignRefusal(other, participant)
+	require.False(t, CancelAll([]Refusal{otherRefusal}, []*Plan{plan, other}))
+	require.True(t, CancelAll([]Refusal{otherRefusal, refusal}, []*Plan{plan, other}))
 }

@@ -29,9 +29,13 @@ func RequestRefusal(
 
 // RequestResumption succeeds once node is no longer retired. After any error but a *RefusalError the caller repeats it.
 func RequestResumption(
-	ctx context.Context, t *transport.Transport, node identity.Key, refusal succession.Refusal,
+	ctx context.Context, t *transport.Transport, node identity.Key, refusals []succession.Refusal,
 ) error {
-	_, err := queryResult(ctx, t, node, messageResume, refusal.Append(nil))
+	var payload []byte
+	for _, refusal := range refusals {
+		payload = refusal.Append(payload)
+	}
+	_, err := queryResult(ctx, t, node, messageResume, payload)
 	return err
 }
 
@@ -58,23 +62,28 @@ func (s *Server) refuse(payload []byte) ([]byte, error) {
 	return succession.SignRefusal(plan, node.PrivateKey).Append(nil), nil
 }
 
-// resume ends the node's retirement, if payload has a refusal that cancels its plan.
-func (s *Server) resume(payload []byte) error {
-	refusal, err := wire.Decode(payload, succession.ReadRefusal)
-	if err != nil {
-		return fmt.Errorf("decode the refusal: %w", err)
+// resume ends the node's retirement, if the refusals in payload cancel each plan that it has endorsed.
+func (s *Server) resume(payload []byte, isRecoverer bool) error {
+	var refusals []succession.Refusal
+	decoder := wire.NewDecoder(payload)
+	for decoder.Len() > 0 && decoder.Err() == nil {
+		refusals = append(refusals, succession.ReadRefusal(decoder))
+	}
+	if err := decoder.Finish(); err != nil {
+		return fmt.Errorf("decode the refusals: %w", err)
 	}
 	s.retireMutex.Lock()
 	defer s.retireMutex.Unlock()
 	directory, record := s.node.Directory, s.node.Record
-	switch {
+	switch endorsed, isKnown, err := directory.listEndorsed(record); {
 	case s.isRestarting():
 		return errRestarting
-	case record.RetiredFor == nil:
-		return nil
-	case record.IsFounding || !refusal.Cancels(record.RetiredFor):
-		return fmt.Errorf("the refusal by %s does not cancel the plan %s",
-			refusal.Participant.ShortString(), record.RetiredFor.ID())
+	case record.RetiredFor == nil || err != nil:
+		return err
+	case record.IsFounding || !isKnown || !succession.CancelAll(refusals, endorsed):
+		return fmt.Errorf("the %d refusals do not cancel every plan that the node has endorsed", len(refusals))
+	case len(endorsed) == 0 && !isRecoverer: // no refusal shows that the cluster has a leader
+		return errors.New("only a key with the recover grant may cancel a plan that no participant has refused")
 	}
 	// Otherwise a command that still runs would retire the node again.
 	if err := directory.saveRefusal(record.RetiredFor); err != nil {

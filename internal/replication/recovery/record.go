@@ -132,6 +132,9 @@ func (d Directory) SaveRecord(record Record) error {
 	if err := disk.ReplaceFile(d.FS, d.join(recordName), record.encode()); err != nil {
 		return err
 	}
+	if record.RetiredFor == nil {
+		_ = d.FS.Remove(d.join(endorsedName)) // it names its plan, so no later retirement would use it
+	}
 	if record.IsFounding && record.RetiredFor == nil && record.Members != nil {
 		return nil
 	}

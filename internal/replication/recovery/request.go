@@ -26,7 +26,8 @@ import (
 //	copy: applied position | cursor ->    <- data..., result;  or founded, or diverged
 //	history: after | through ->           <- data: after | is events only | entries..., result
 //	refuse: plan ->                       <- result: a refusal
-//	resume: refusal ->                    <- retry, or result
+//	resume: refusal... ->                 <- retry, or result
+//	new voters: a NewVoterQuery as JSON -> <- result: each voter's Storage as JSON
 const (
 	messageReport = iota + 1
 	messageMembers
@@ -46,6 +47,7 @@ const (
 
 	messageRefuse
 	messageResume
+	messageNewVoters
 
 	maxRequestBytes = succession.MaxChainBytes + membership.MaxEncodedBytes
 	maxReplyBytes   = 64 << 20 // a snapshot chunk with the largest value
@@ -89,8 +91,8 @@ type Report struct {
 	// RetiredFor and RetiredNumber identify the plan for which the node has retired. RetiredNumber is 0 without one.
 	RetiredFor    identity.ClusterID `json:"retired_for"`
 	RetiredNumber uint64             `json:"retired_number"`
-	// RetiredPlan is the encoding of that plan. A node of protocol version 3 omits it.
-	RetiredPlan []byte `json:"retired_plan"`
+	// EndorsedPlans is for DecodeEndorsedPlans. A node of protocol version 3 omits it.
+	EndorsedPlans []byte `json:"endorsed_plans"`
 	// OutdatedKeys are the nodes that have last connected to this one with a version that knows no successions.
 	OutdatedKeys []identity.Key `json:"outdated_keys"`
 

@@ -37,6 +37,8 @@ type Node struct {
 	Directory  Directory
 	PrivateKey identity.PrivateKey
 	Role       membership.Role
+	// Network is that of Transport.
+	Network transport.Network
 	// Record is the one with which the node has started. If it has RetiredFor, nothing changes the replica.
 	Record Record
 	// SeedVoters may ask a node that has no member list, and so knows no recover grant, to retire.
@@ -124,10 +126,13 @@ func (s *Server) serveRequest(ctx context.Context, conn *fragment.Conn, peer ide
 		return s.node.Record.Adopted.Append(nil), nil
 	case messageType == messageRetire:
 		return s.retire(conn, payload, members)
+	case messageType == messageNewVoters:
+		return s.node.measureNewVoters(ctx, payload)
 	case messageType == messageRefuse:
 		return s.refuse(payload)
 	case messageType == messageResume:
-		return nil, s.resume(payload)
+		knowledge := succession.NewKnowledge(members, s.node.Record.Adopted)
+		return nil, s.resume(payload, knowledge.MembersVersion == 0 || knowledge.Recoverers.Contains(peer))
 	default:
 		return nil, newUnexpectedMessageError(messageType)
 	}
@@ -215,7 +220,10 @@ func (s *Server) createReport(members *membership.List, logIndex uint64) Report 
 		}
 	}
 	if plan := node.Record.RetiredFor; plan != nil {
-		report.RetiredFor, report.RetiredNumber, report.RetiredPlan = plan.ID(), plan.Number, plan.Append(nil)
+		report.RetiredFor, report.RetiredNumber = plan.ID(), plan.Number
+		if endorsed, isKnown, _ := node.Directory.listEndorsed(node.Record); isKnown && !node.Record.IsFounding {
+			report.EndorsedPlans = appendPlans(nil, endorsed)
+		}
 	}
 	if members == nil {
 		return report
@@ -247,6 +255,9 @@ func (s *Server) retire(conn *fragment.Conn, payload []byte, members *membership
 		return nil, err
 	}
 	if record := node.Record; record.RetiredFor == nil || record.RetiredFor.ID() != plan.ID() {
+		if err := node.Directory.saveEndorsed(record, plan, false); err != nil {
+			return nil, err
+		}
 		record.RetiredFor, record.Members = plan, nextMembers
 		// Even a failed save may have replaced the file.
 		defer close(s.retired)
@@ -259,6 +270,9 @@ func (s *Server) retire(conn *fragment.Conn, payload []byte, members *membership
 		if err := s.receiveBackup(conn, plan); err != nil {
 			return nil, fmt.Errorf("store the backup: %w", err)
 		}
+	}
+	if err := node.Directory.saveEndorsed(node.Record, plan, true); err != nil {
+		return nil, err
 	}
 	endorsement := succession.Endorsement{LogEnd: node.getLogEnd(), MembersVersion: knowledge.MembersVersion}
 	endorsement.Sign(plan, node.PrivateKey)

@@ -4,10 +4,10 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/delvane/peerlog/internal/base/identity"
 	"github.com/delvane/peerlog/internal/base/syncutil"
-	"github.com/delvane/peerlog/internal/base/wire"
 	"github.com/delvane/peerlog/internal/format/membership"
 	"github.com/delvane/peerlog/internal/format/succession"
 	"github.com/delvane/peerlog/internal/network/transport"
@@ -23,10 +23,11 @@ type Cancellation struct {
 	survey *Survey
 }
 
-// resumption lets the node retired leave plan, once refuser has refused it.
+// resumption lets the node retired return, once each of plans has been refused by the node at its index in refusers.
 type resumption struct {
-	retired, refuser identity.Key
-	plan             *succession.Plan
+	retired  identity.Key
+	plans    []*succession.Plan
+	refusers []identity.Key
 }
 
 // ProposeCancellation returns nil unless the cluster has both a working majority and a retired node.
@@ -35,17 +36,27 @@ func ProposeCancellation(survey *Survey) (*Cancellation, error) {
 		return nil, nil
 	}
 	cancellation := &Cancellation{survey: survey}
-	var strandedNames []string
+	var retired, refusers []identity.Key
 	for _, key := range survey.listByAge() {
-		if survey.Reports[key].RetiredNumber == 0 {
-			continue
+		// A node of protocol version 3 reports no Storage, and signs no refusal.
+		if report := survey.Reports[key]; report.RetiredNumber > 0 {
+			retired = append(retired, key)
+		} else if report.HasLeader && report.Storage != nil {
+			refusers = append(refusers, key)
 		}
-		if step, isFound := survey.findResumption(key); isFound {
+	}
+	// A node that has resumed can refuse the plans of the others.
+	for position := 0; position < len(retired); position++ {
+		if step, isFound := survey.findResumption(retired[position], refusers); isFound {
 			cancellation.steps = append(cancellation.steps, step)
-			cancellation.ResumedNodes = append(cancellation.ResumedNodes, survey.getName(key))
-		} else {
-			strandedNames = append(strandedNames, survey.getName(key))
+			cancellation.ResumedNodes = append(cancellation.ResumedNodes, survey.getName(step.retired))
+			retired, refusers = slices.Delete(retired, position, position+1), append(refusers, step.retired)
+			position = -1
 		}
+	}
+	var strandedNames []string
+	for _, key := range retired {
+		strandedNames = append(strandedNames, survey.getName(key))
 	}
 	switch {
 	case len(strandedNames) > 0:
@@ -72,18 +83,17 @@ func (s *Survey) hasWorkingMajority() bool {
 	return 2*workingCount > len(voters)
 }
 
-func (s *Survey) findResumption(retired identity.Key) (_ resumption, isFound bool) {
-	plan, err := wire.Decode(s.Reports[retired].RetiredPlan, succession.ReadPlan)
-	if err != nil {
-		return resumption{}, false
-	}
-	for _, key := range s.listByAge() {
-		// A node of protocol version 3 reports no Storage, and signs no refusal.
-		if report := s.Reports[key]; report.HasLeader && report.Storage != nil && succession.MayResume(plan, key) {
-			return resumption{retired: retired, refuser: key, plan: plan}, true
+func (s *Survey) findResumption(retired identity.Key, refusers []identity.Key) (step resumption, isFound bool) {
+	plans, isKnown := s.Reports[retired].DecodeEndorsedPlans()
+	step = resumption{retired: retired, plans: plans}
+	for _, plan := range plans {
+		position := slices.IndexFunc(refusers, plan.Participants.Contains)
+		if position < 0 {
+			return resumption{}, false
 		}
+		step.refusers = append(step.refusers, refusers[position])
 	}
-	return resumption{}, false
+	return step, isKnown
 }
 
 // Run returns once no node of the cancellation is retired.
@@ -97,12 +107,15 @@ func (c *Cancellation) Run(ctx context.Context, config transport.Config) error {
 	ctx, cancel := context.WithTimeout(ctx, maxRetirementFailure)
 	defer cancel()
 	for _, step := range c.steps {
-		refusal, err := recovery.RequestRefusal(ctx, t, step.refuser, step.plan)
-		if err != nil {
-			return fmt.Errorf("%s has not refused the plan: %w", c.survey.getName(step.refuser), err)
+		refusals := make([]succession.Refusal, len(step.plans))
+		for position, plan := range step.plans {
+			refuser := step.refusers[position]
+			if refusals[position], err = requestRefusal(ctx, t, refuser, plan); err != nil {
+				return fmt.Errorf("%s has not refused the plan: %w", c.survey.getName(refuser), err)
+			}
 		}
 		for {
-			err := recovery.RequestResumption(ctx, t, step.retired, refusal)
+			err := recovery.RequestResumption(ctx, t, step.retired, refusals)
 			if err == nil {
 				break
 			}
@@ -112,4 +125,16 @@ func (c *Cancellation) Run(ctx context.Context, config transport.Config) error {
 		}
 	}
 	return nil
+}
+
+// requestRefusal retries until ctx ends, because a node that has only just resumed has no leader yet.
+func requestRefusal(
+	ctx context.Context, t *transport.Transport, refuser identity.Key, plan *succession.Plan,
+) (succession.Refusal, error) {
+	for {
+		refusal, err := recovery.RequestRefusal(ctx, t, refuser, plan)
+		if err == nil || syncutil.Sleep(ctx, retryDelay) != nil {
+			return refusal, err
+		}
+	}
 }

@@ -72,7 +72,8 @@ func (s *Survey) listRecoveringVoters() (voters []*membership.Member) {
 	return voters
 }
 
-// CheckConnected fails if the nodes that the successor's first start needs cannot reach each other.
+// CheckConnected fails if the nodes that the successor's first start needs cannot reach each other,
+// or if a new voter, which only they can ask, lacks space.
 func (p *Proposal) CheckConnected(ctx context.Context, config transport.Config) error {
 	t, err := startTransport(config, p.survey.Chain)
 	if err != nil {
@@ -90,7 +91,10 @@ func (p *Proposal) CheckConnected(ctx context.Context, config transport.Config) 
 	if err := ctx.Err(); err != nil {
 		return err
 	}
-	return p.checkPaths(nodes, paths)
+	if err := p.checkPaths(nodes, paths); err != nil {
+		return err
+	}
+	return p.checkNewVoterSpace(ctx, t, config.ClusterID)
 }
 
 // listSuppliers returns the source, and then the history holders.

@@ -87,6 +87,8 @@ type Proposal struct {
 	// sourceKey is the participant that writes the successor's first entries, unless a log grows before it retires.
 	sourceKey identity.Key
 	newVoters []identity.Key
+	// newVoterPeak is what each of newVoters copies before the successor starts.
+	newVoterPeak peakUsage
 }
 
 // HasEveryParentWrite reports whether only the writes of the Superseded successors can be lost.

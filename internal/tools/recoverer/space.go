@@ -2,10 +2,13 @@ package recoverer
 
 import (
 	"cmp"
+	"context"
 	"fmt"
+	"slices"
 
 	"github.com/delvane/peerlog/internal/base/identity"
 	"github.com/delvane/peerlog/internal/base/units"
+	"github.com/delvane/peerlog/internal/network/transport"
 	"github.com/delvane/peerlog/internal/replication/recovery"
 )
 
@@ -25,7 +28,52 @@ func (p *proposer) checkSpace() error {
 			return err
 		}
 	}
+	p.newVoterPeak = p.estimateCopyPeak()
 	return nil
+}
+
+// estimateCopyPeak is estimatePeak for a voter with no data.
+func (p *proposer) estimateCopyPeak() peakUsage {
+	if summary := p.options.Backup; summary != nil {
+		return peakUsage{stateBytes: summary.GetStateBytes()}
+	}
+	peak := peakUsage{stateBytes: p.survey.Reports[p.sourceKey].SnapshotBytes}
+	if p.isFollower(p.sourceKey) {
+		peak.logBytes = p.estimateHistoryBytes(nil)
+	}
+	return peak
+}
+
+// checkNewVoterSpace asks the participating voters, whose keys a new voter admits, until each new voter is checked.
+// A voter of protocol version 3 checks none.
+func (p *Proposal) checkNewVoterSpace(
+	ctx context.Context, t *transport.Transport, configuredID identity.ClusterID,
+) error {
+	query := recovery.NewVoterQuery{ConfiguredID: configuredID}
+	for _, key := range p.newVoters {
+		query.Voters = append(query.Voters, recovery.Peer{Key: key, Addresses: p.members.FindByKey(key).Addresses})
+	}
+	for _, participant := range p.plan.Participants {
+		if len(query.Voters) == 0 || !p.plan.HasVoter(participant) {
+			continue
+		}
+		queryCtx, cancel := context.WithTimeout(ctx, queryTimeout)
+		storages, err := recovery.QueryNewVoterStorage(queryCtx, t, participant, query)
+		cancel()
+		if err != nil {
+			continue // the retirement will report a participant that stays silent
+		}
+		for _, key := range p.newVoters {
+			if storage := storages[key]; storage != nil {
+				if err := checkVolumes(p.members.FindByKey(key).Name, storage, p.newVoterPeak); err != nil {
+					return err
+				}
+			}
+		}
+		isChecked := func(voter recovery.Peer) bool { return storages[voter.Key] != nil }
+		query.Voters = slices.DeleteFunc(query.Voters, isChecked)
+	}
+	return ctx.Err()
 }
 
 func (p *proposer) estimatePeak(participant identity.Key) (peak peakUsage) {
@@ -83,9 +131,10 @@ func (p *proposer) estimateHistoryBytes(held []recovery.IndexRange) (totalBytes 
 }
 
 func (p *proposer) checkFreeSpace(node identity.Key, peak peakUsage) error {
-	report := p.survey.Reports[node]
-	only := recovery.Volume{FreeBytes: report.FreeBytes} // a node of protocol version 3 reports no other
-	storage := cmp.Or(report.Storage, &recovery.Storage{DataVolume: only, StateVolume: only, LogVolume: only})
+	return checkVolumes(p.survey.getName(node), p.survey.Reports[node].GetStorage(), peak)
+}
+
+func checkVolumes(nodeName string, storage *recovery.Storage, peak peakUsage) error {
 	directories := []struct {
 		name       string
 		volume     recovery.Volume
@@ -104,7 +153,7 @@ func (p *proposer) checkFreeSpace(node identity.Key, peak peakUsage) error {
 		neededBytes := addedBytes + max(addedBytes/bytesToMarginRatio, minSpaceMarginBytes)
 		if addedBytes > 0 && freeBytes >= 0 && freeBytes < neededBytes {
 			return fmt.Errorf("%s needs about %s of free space in its %s for the successor's first start, and has %s",
-				p.survey.getName(node), units.FormatBytes(float64(neededBytes)), directory.name,
+				nodeName, units.FormatBytes(float64(neededBytes)), directory.name,
 				units.FormatBytes(float64(freeBytes)))
 		}
 	}

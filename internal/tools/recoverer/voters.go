@@ -60,7 +60,10 @@ func (p *proposer) addUnlistedVoters() error {
 		var voters []*membership.Member
 		hasUnlisted := false
 		for _, key := range keys {
-			if survey.isFormerVoter(key) && (index > 0 || !isCacheNewer) {
+			isNewVoter := slices.ContainsFunc(p.options.NewVoters, func(added membership.Member) bool {
+				return added.Key == key && !p.isListedAsVoter(key) && survey.isRunning(key)
+			})
+			if isNewVoter || survey.isFormerVoter(key) && (index > 0 || !isCacheNewer) {
 				continue
 			}
 			voter := &membership.Member{Name: survey.getName(key), Key: key, Role: membership.RoleVoter}
