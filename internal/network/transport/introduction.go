@@ -29,10 +29,11 @@ const (
 	frameSuccessionRequest                          // empty
 	frameProofQuery                                 // nonce (16) | a memberState; see removal_proof.go
 	frameEnrolmentQuery                             // see enrolment.go
+	frameAdopterRecords                             // count (varint) | address records; see succession_handshake.go
 
 	maxLinkFrameBytes = voterchain.MaxSharedLinks*voterchain.MaxLinkBytes + 128<<10
-	// maxHandshakeReplies allows successions, a request, links, a removal notice and the reply itself.
-	maxHandshakeReplies = 5
+	// maxHandshakeReplies allows records, successions, a request, links, a removal notice and the reply itself.
+	maxHandshakeReplies = 6
 )
 
 // memberState is what a process knows of the members. It ends a hello of version 2.
@@ -87,6 +88,8 @@ func (h *handshaker) readHandshakeReply(link *link) ([]byte, error) {
 			err = h.links.handleLinkFrame(link, payload)
 		case frameType == frameRemovalNotice:
 			err = h.removal.handleNotice(payload)
+		case frameType == frameAdopterRecords:
+			link.adopterRecords, err = wire.Decode(payload, (*wire.Decoder).ReadStrings)
 		case frameType == frameSuccessions:
 			_, err = h.successions.handleChain(link, payload)
 		case frameType == frameSuccessionRequest:

@@ -19,6 +19,9 @@ import (
 //	hello ->  <- successions (if the dialer may read them), succession request;  successions ->  <- refusal
 //
 // The reply to a link query also begins with the successions, for a process whose known voters are all gone.
+//
+// From version 4 on, a relay first sends the address records of its voters. Each is signed for the relay's cluster ID,
+// which is a digest of the whole chain. So a process that takes the word of one of those voters need not reach it.
 
 // successionRetryAfter keeps a fleet that waits for its verdicts from repeating handshakes.
 const successionRetryAfter = 500 * time.Millisecond
@@ -72,6 +75,17 @@ func (s *successionTracker) writeChain(link *link) error {
 	if len(chain) == 0 || link.getVersion() < version.V3 || !s.mayReadChain(link.peerKey) {
 		return nil
 	}
+	if t := s.transport; t.hasRole(membership.RoleRelay) && link.getVersion() >= version.V4 {
+		var records []string
+		t.mutex.Lock()
+		for _, record := range t.addresses.listCoreRecordsLocked() {
+			records = append(records, string(record.encoded))
+		}
+		t.mutex.Unlock()
+		if err := writeFrame(link, frameAdopterRecords, wire.AppendStrings(nil, records)); err != nil {
+			return err
+		}
+	}
 	return writeFrame(link, frameSuccessions, chain.Append(nil))
 }
 
@@ -91,7 +105,12 @@ func (s *successionTracker) handleChain(link *link, payload []byte) (succession.
 	if err != nil {
 		return nil, fmt.Errorf("decode successions: %w", err)
 	}
-	if err := s.addCandidate(offered, s.isMemberSource(link.peerKey)); err != nil {
+	provesAdoption := func(encoded string) bool {
+		record, err := decodeAddressRecord([]byte(encoded))
+		return err == nil && len(offered) > 0 && s.isMemberSource(record.key) && record.verify(offered.GetLast().ID()) == nil
+	}
+	isFromSource := s.isMemberSource(link.peerKey) || slices.ContainsFunc(link.adopterRecords, provesAdoption)
+	if err := s.addCandidate(offered, isFromSource); err != nil {
 		t.conflictWarning.Do(func() {
 			t.logger.Error("ignoring a successor cluster", "peer", link.peerKey.ShortString(), "error", err)
 		})
