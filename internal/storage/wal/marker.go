@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"sync"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -26,7 +27,7 @@ type Marker struct {
 	NextIndex, NextTerm uint64
 }
 
-// The file holds a markerBlock and then a markerExtension, each as one block (see format.go).
+// The file holds a markerBlock, a markerExtension and a markerStamp, each as one block (see format.go).
 // They lie within one page, so a process kill cannot tear them. The file is never synced and
 // a power loss can leave an older one, so it is valid only during the boot that wrote it.
 type markerBlock struct {
@@ -42,7 +43,10 @@ type markerExtension struct {
 	StartID, Commit, NextIndex, NextTerm uint64
 }
 
-var markerBlockBytes = len(encodeBlock(markerMagic, &markerBlock{}))
+var (
+	markerBlockBytes  = len(encodeBlock(markerMagic, &markerBlock{}))
+	markerBlocksBytes = markerBlockBytes + len(encodeBlock(markerMagic, &markerExtension{}))
+)
 
 // MarkerFile stores a Marker outside the data directory. It is safe for
 // concurrent use.
@@ -51,6 +55,7 @@ type MarkerFile struct {
 	path       string
 	hasBootID  bool
 	bootIDHash [sha256.Size]byte
+	birthNanos int64
 
 	mutex sync.Mutex
 	file  vfs.File // nil after Close or a failed Write
@@ -73,10 +78,13 @@ func openMarker(fileSystem vfs.FS, path, bootID string) (*MarkerFile, error) {
 	if err != nil {
 		return nil, fmt.Errorf("open marker: %w", err)
 	}
-	return &MarkerFile{fileSystem: fileSystem, path: path, hasBootID: bootID != "", bootIDHash: sha256.Sum256([]byte(bootID)), file: file}, nil
+	return &MarkerFile{
+		fileSystem: fileSystem, path: path, hasBootID: bootID != "", bootIDHash: sha256.Sum256([]byte(bootID)),
+		birthNanos: findBirthNanos(file), file: file,
+	}, nil
 }
 
-// Read returns false if the marker is missing, damaged or from another boot.
+// Read returns false if the marker is missing, damaged, from another boot or restored from a copy.
 func (m *MarkerFile) Read() (Marker, bool) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
@@ -101,6 +109,9 @@ func (m *MarkerFile) Read() (Marker, bool) {
 		return Marker{}, false
 	}
 	if extension.Block == block {
+		if !m.isOriginal(data[:size]) {
+			return Marker{}, false
+		}
 		marker.StartID, marker.Commit = extension.StartID, extension.Commit
 		marker.NextIndex, marker.NextTerm = extension.NextIndex, extension.NextTerm
 	}
@@ -110,6 +121,19 @@ func (m *MarkerFile) Read() (Marker, bool) {
 // Write replaces the marker with one system call and no sync. After a failure the
 // file is removed and later calls fail: a stale marker would verify an old disk.
 func (m *MarkerFile) Write(marker Marker) error {
+	const maxAttemptCount = 3
+	for attemptCount := 1; ; attemptCount++ {
+		writeTime := time.Now()
+		err := m.writeContent(m.appendStamp(m.encodeBlocks(marker), writeTime))
+		// After a pause of the process, the marker would pass for a copy.
+		isLate := time.Now().UnixNano()-writeTime.UnixNano() > int64(maxMarkerWriteDelay)
+		if err != nil || !isLate || attemptCount == maxAttemptCount {
+			return err
+		}
+	}
+}
+
+func (m *MarkerFile) encodeBlocks(marker Marker) []byte {
 	block := markerBlock{
 		BootIDHash: m.bootIDHash, ClusterID: marker.ClusterID, Key: marker.Key,
 		Term: marker.Term, Vote: marker.Vote, LastIndex: marker.LastIndex, LastTerm: marker.LastTerm,
@@ -118,7 +142,7 @@ func (m *MarkerFile) Write(marker Marker) error {
 		Block: block, StartID: marker.StartID, Commit: marker.Commit,
 		NextIndex: marker.NextIndex, NextTerm: marker.NextTerm,
 	}
-	return m.writeContent(append(encodeBlock(markerMagic, &block), encodeBlock(markerMagic, &extension)...))
+	return append(encodeBlock(markerMagic, &block), encodeBlock(markerMagic, &extension)...)
 }
 
 // Clear makes Read fail until the next Write.

@@ -63,10 +63,10 @@ func returnToEarlierMachine(r *Run) {
 	r.RunPhase(newOutagePhase(moved.Name+" moves to another machine and back"), func() {
 		r.WaitForCatchUp(r.GetVoters()...)
 		rollBack := r.saveDisk(moved)
-		marker, err := os.ReadFile(moved.MarkerPath)
-		r.Must(err)
+		// The earlier machine keeps the very file. A copy of it would be void, and test nothing.
+		earlierMarker := moved.MarkerPath + ".earlier"
+		r.Must(os.Rename(moved.MarkerPath, earlierMarker))
 		r.EraseDisk(moved)
-		r.files.removeMarker(moved)
 		r.StartNodes(moved)
 		r.WaitForCatchUp(r.GetVoters()...)
 
@@ -74,7 +74,7 @@ func returnToEarlierMachine(r *Run) {
 		r.writeRecorded(leader)
 		r.KillNodes(leader)
 		rollBack()
-		r.Must(os.WriteFile(moved.MarkerPath, marker, 0o600))
+		r.Must(os.Rename(earlierMarker, moved.MarkerPath))
 		r.StartNodes(moved, lagging)
 		r.expectNoQuorum(laggardQuorumDuration, moved, lagging)
 		r.StartNodes(leader)
