@@ -124,6 +124,33 @@ func TestRestoreLearnsOfALaterFollowerFromARelay(t *testing.T) {
 	require.Contains(t, result.Survivors.NotCompared, "added")
 }
 
+// collectRefusalsAtSameLogEnd runs commands, which must fail, while voter-1 runs and the stopped follower-1 has its whole
+// log. It returns their errors, and leaves both nodes stopped. A leader also logs entries by itself, for the retention
+// and for expired sessions. One of those makes the follower the wrong survivor, so the step is then repeated.
+func (c commandLine) collectRefusalsAtSameLogEnd(commands ...[]string) (refusals []string) {
+	voter, follower := c.cluster.FindByName("voter-1"), c.cluster.FindByName("follower-1")
+	for {
+		require.NoError(c.t, follower.Start())
+		c.run(0, "wait", follower.Name)
+		require.NoError(c.t, follower.Stop())
+		waitForNodeStatus(c.t, voter, func(status node.Status) bool { return status.OldestLogIndex > 0 })
+		refusals = nil
+		for _, arguments := range commands {
+			_, stderr := c.run(exitFailure, arguments...)
+			refusals = append(refusals, stderr)
+		}
+		require.NoError(c.t, voter.Stop())
+		voterEnd, err := readStoppedLogEnd(voter.ConfigPath)
+		require.NoError(c.t, err)
+		followerEnd, err := readStoppedLogEnd(follower.ConfigPath)
+		require.NoError(c.t, err)
+		if voterEnd.index == followerEnd.index {
+			return refusals
+		}
+		require.NoError(c.t, voter.Start())
+	}
+}
+
 func TestRestoreNamesASurvivorWithOlderEvents(t *testing.T) {
 	c := startCommandLine(t, devcluster.Options{Voters: 1, Followers: 1})
 	voter, follower := c.cluster.FindByName("voter-1"), c.cluster.FindByName("follower-1")
@@ -137,15 +164,11 @@ func TestRestoreNamesASurvivorWithOlderEvents(t *testing.T) {
 	for range 3 {
 		c.run(0, "log", "append", "job", "done")
 	}
-	require.NoError(t, follower.Start())
-	c.run(0, "wait", follower.Name)
-	require.NoError(t, follower.Stop())
-	waitForNodeStatus(t, voter, func(status node.Status) bool { return status.OldestLogIndex > 0 })
 	restore := []string{"restore", "--from-node", follower.ConfigPath, "--dir", filepath.Join(directory, "restored")}
 
-	c.requireFailure(exitFailure, "the log of voter-1 begins at", restore...)
-	c.requireFailure(exitFailure, "the log of voter-1 begins at", append(restore, "--events-from", oldFile)...)
-	require.NoError(t, voter.Stop())
+	for _, stderr := range c.collectRefusalsAtSameLogEnd(restore, append(restore, "--events-from", oldFile)) {
+		require.Contains(t, stderr, "the log of voter-1 begins at")
+	}
 	c.run(0, "backup", "--from-node", voter.ConfigPath, file)
 	var result restoreResult
 	c.runJSON(0, &result, append(restore, "--events-from", file)...)
@@ -168,7 +191,7 @@ func TestRestoreFromASurvivorDoesNotReadmitARevokedKey(t *testing.T) {
 
 func TestRestoreRefusesAFileWithOnlySomeOlderEvents(t *testing.T) {
 	c, directory := startCommandLine(t, devcluster.Options{Voters: 1, Followers: 1}), t.TempDir()
-	voter, follower := c.cluster.FindByName("voter-1"), c.cluster.FindByName("follower-1")
+	follower := c.cluster.FindByName("follower-1")
 	require.NoError(t, follower.Stop())
 	config, err := node.LoadConfig(follower.ConfigPath)
 	require.NoError(t, err)
@@ -190,10 +213,11 @@ func TestRestoreRefusesAFileWithOnlySomeOlderEvents(t *testing.T) {
 	rejoinAndAppendEvents()
 	c.run(0, "backup", "--from-node", follower.ConfigPath, file)
 	rejoinAndAppendEvents()
-	waitForNodeStatus(t, voter, func(status node.Status) bool { return status.OldestLogIndex > 0 })
 
-	c.requireFailure(exitFailure, "the log of voter-1 begins at 2",
-		"restore", "--from-node", follower.ConfigPath, "--events-from", file, "--dir", filepath.Join(directory, "restored"))
+	refusals := c.collectRefusalsAtSameLogEnd([]string{
+		"restore", "--from-node", follower.ConfigPath, "--events-from", file, "--dir", filepath.Join(directory, "restored"),
+	})
+	require.Contains(t, refusals[0], "the log of voter-1 begins at 2")
 }
 
 func TestRestoreRefusesAGapThatBeginsBeforeTheLastRestore(t *testing.T) {
