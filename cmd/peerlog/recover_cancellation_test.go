@@ -2,8 +2,8 @@ package main
 
 import (
 	"context"
-	"slices"
-	"strings"
+	"os"
+	"path/filepath"
 	"testing"
 	"time"
 
@@ -53,12 +53,9 @@ func TestRecoverCancelsAPlanThatEveryParticipantHasRetiredForButNotSigned(t *tes
 	execution, proposal := c.proposeInProcess("voter-1", "voter-2")
 	ctx, cancel := context.WithCancel(t.Context())
 	defer cancel()
-	execution.SetStage = func(format string, arguments ...any) {
-		isRestarting := func(argument any) bool {
-			err, isError := argument.(error)
-			return isError && strings.Contains(err.Error(), "stopping its replication")
-		}
-		if slices.ContainsFunc(arguments, isRestarting) {
+	// The node's restart fails the first request, so this runs before the second one, which gets the signature.
+	execution.SetStage = func(string, ...any) {
+		if _, err := os.Stat(filepath.Join(c.cluster.FindByName("voter-3").DataDirectory, "succession")); err == nil {
 			cancel()
 		}
 	}
