@@ -20,7 +20,7 @@ An entry describes the code of its time, and names any later entry that has repl
 - [A step in latency, and BBR](latency-step.md)
 - [The leader's CPU time](leader-cpu.md)
 - [Leader placement](leader-placement.md)
-- [Three faults of recovery that remain](limits-of-recovery.md)
+- [Four faults of recovery that remain](limits-of-recovery.md)
 - [Keeping one copy for each site](one-copy-per-site.md)
 - [Checking recovery and voter changes](recovery-checks.md)
 - [Recovery from old, empty and damaged disks](recovery.md)
@@ -181,6 +181,7 @@ An entry describes the code of its time, and names any later entry that has repl
 - [A restore kept an adopted lock on a small lease](bug-adoption-erases-joined-mark.md)
 - [A voter with a gap in its log crashed when it was demoted](bug-demoted-voter-crashes-in-backfill.md)
 - [One empty disk after a voter removal lost acknowledged writes](bug-empty-disk-after-removal.md)
+- [An empty node that reached only relays never adopted a succession](bug-empty-node-behind-relays.md)
 - [`--force-recovery` ended too late or too early](bug-force-flag-lifetime.md)
 - [Founders of a grown cluster started a second history](bug-founder-starts-second-history.md)
 - [Founders with different member files acknowledged conflicting writes](bug-founders-with-different-members.md)
@@ -211,6 +212,7 @@ An entry describes the code of its time, and names any later entry that has repl
 - [`recover` chose the wrong voters to declare lost](bug-recover-declares-wrong-voters.md)
 - [Two new refusals of `recover` gave wrong advice](bug-recover-false-advice.md)
 - [`recover` did not ask about voters that only the client knew](bug-recover-ignores-newer-voters.md)
+- [`recover --add-voters` did not check the space of the new voters](bug-recover-ignores-space-of-new-voters.md)
 - [`recover` overlooked running nodes with newer data](bug-recover-overlooks-newer-survivors.md)
 - [`recover --members-from` made a removed key a voter again](bug-recover-readmits-removed-voter.md)
 - [`recover` stated a loss from log index 0 for survivors of version 3](bug-recover-states-loss-from-zero.md)
@@ -218,6 +220,7 @@ An entry describes the code of its time, and names any later entry that has repl
 - [A removed voter ran on, and a member exited as removed](bug-removed-voter-runs-on.md)
 - [A repeated handover was refused while the first one went on](bug-repeated-handover.md)
 - [A returning voter kept losing a healthy leader](bug-replayed-learner-list.md)
+- [A marker that was restored from a copy verified an old disk](bug-restored-marker.md)
 - [A voter that moved in a forced recovery starts a second history when it returns](bug-return-after-forced-move.md)
 - [A voter that had lost its disk could not be rolled back](bug-rollback-after-empty-disk.md)
 - [A lost history won over a second forced recovery](bug-second-forced-recovery.md)
@@ -634,6 +637,7 @@ An entry describes the code of its time, and names any later entry that has repl
 - [A restore readmitted keys that were revoked after the backup](bug-restore-readmits-revoked-keys.md)
 - [A restore ran retention on the survivor](bug-restore-runs-retention.md)
 - [The documented choice of a survivor lost writes](bug-restore-survivor-choice.md)
+- [A restore test raced with the leader's own entries](bug-restore-test-races-with-leader-entries.md)
 - [Two processes led one election after a restore](bug-restored-lease-two-leaders.md)
 - [`log read` omitted the member changes that a restore had kept](bug-restored-member-changes-omitted.md)
 - [A second restore refused a complete backup](bug-second-restore-refused.md)

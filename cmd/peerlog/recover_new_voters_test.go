@@ -53,9 +53,8 @@ func TestRecoverRetiresNothingIfANewVoterLacksSpace(t *testing.T) {
 		disk := storetest.NewLimitedDisk(vfs.NewMem(), []int64{8 * diskBytes, diskBytes}[position], syscall.ENOSPC)
 		ctx, cancel := context.WithCancel(t.Context())
 		result := make(chan error, 1)
-		go func() {
-			result <- node.Run(ctx, config, node.Options{FS: disk, MarkerFS: vfs.NewMem(), Logger: slog.New(slog.DiscardHandler)})
-		}()
+		options := node.Options{FS: disk, MarkerFS: vfs.NewMem(), Logger: slog.New(slog.DiscardHandler)}
+		go func() { result <- node.Run(ctx, config, options) }()
 		t.Cleanup(func() {
 			cancel()
 			require.NoError(t, <-result)

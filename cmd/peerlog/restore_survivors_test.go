@@ -124,8 +124,8 @@ func TestRestoreLearnsOfALaterFollowerFromARelay(t *testing.T) {
 	require.Contains(t, result.Survivors.NotCompared, "added")
 }
 
-// collectRefusalsAtSameLogEnd runs commands, which must fail, while voter-1 runs and the stopped follower-1 has its whole
-// log. It returns their errors, and leaves both nodes stopped. A leader also logs entries by itself, such as its
+// collectRefusalsAtSameLogEnd runs commands, which must fail, while voter-1 runs and the stopped follower-1 has its
+// whole log. It returns their errors, and leaves both nodes stopped. A leader also logs entries by itself, such as its
 // retention policy. One of those makes the follower the wrong survivor, so the step is then repeated.
 func (c commandLine) collectRefusalsAtSameLogEnd(commands ...[]string) (refusals []string) {
 	voter, follower := c.cluster.FindByName("voter-1"), c.cluster.FindByName("follower-1")

@@ -20,8 +20,8 @@
 //  5. It then offers the succession to its current voters, and waits up to 2 s for them. It does not adopt while one of
 //     them has a newer list and refuses the signer. Only a voter adopts while they have a leader.
 //
-// If the parent has a leader again, a participant that has not retired can refuse the plan for good. A retired node returns
-// to the parent with such a refusal of each plan that it has signed.
+// If the parent has a leader again, a participant that has not retired can refuse the plan for good. A retired node
+// returns to the parent with such a refusal of each plan that it has signed.
 //
 // Two recoveries with a common voter cannot both finish. Two with none can, if --stopped was wrong. A node that hears
 // of both at once adopts neither, and a node that has adopted one stays there. Once one supersedes the other, the

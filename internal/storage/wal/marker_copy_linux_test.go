@@ -19,7 +19,7 @@ func TestMarkerThatIsRestoredFromACopyIsVoid(t *testing.T) {
 		"overwritten": {isVoid: true, change: func(t *testing.T, path string, content []byte, _ time.Time) {
 			require.NoError(t, os.WriteFile(path, content, 0o600))
 		}},
-		"extracted with its time": {isVoid: true, change: func(t *testing.T, path string, content []byte, modified time.Time) {
+		"extracted": {isVoid: true, change: func(t *testing.T, path string, content []byte, modified time.Time) {
 			var status unix.Statx_t
 			if unix.Statx(unix.AT_FDCWD, path, 0, unix.STATX_BTIME, &status) != nil || status.Mask&unix.STATX_BTIME == 0 {
 				t.Skip("the file system has no birth times")
