@@ -771,6 +771,7 @@ An entry describes the code of its time, and names any later entry that has repl
 - [The status page showed outdated or misleading states as fact](bug-status-page-outdated-state.md)
 - [On a slow link, a read of the log blames a running voter](bug-status-query-on-slow-link.md)
 - [`/status` understated the staleness](bug-status-staleness-order.md)
+- [`join` and `key rotate` failed once the voters that the device knew were gone](bug-token-ends-with-its-voters.md)
 - [Revoking a truck left its application's key valid](bug-truck-application-key.md)
 - [One member or local user could take every descriptor](bug-unbounded-connections.md)
 - [An update that dropped a promoted standby's mark gave it every grant](bug-unmarked-standby-becomes-admin.md)

@@ -1,6 +1,7 @@
 // Package enrolclient sends the join or the key rotation of a device, whose key need not be a member.
 //
-// It returns only a verdict that one of the device's known voters has signed. Anything else is retried.
+// It returns only a verdict that one of the device's known voters has signed, or a voter to which their links
+// lead. Anything else is retried.
 package enrolclient
 
 import (
@@ -39,6 +40,8 @@ type Client struct {
 	Network transport.Network
 	// Seeds may repeat a key.
 	Seeds []transport.Seed
+	// ClusterID is that with which the voters sign their links. With zero, the client follows none.
+	ClusterID identity.ClusterID
 }
 
 // endpoint is one address of a seed.
@@ -50,12 +53,16 @@ type endpoint struct {
 
 // Join adds the members of name, one for each of keys. The error is an *enrolment.RefusalError or wraps ErrNoVerdict.
 func (c *Client) Join(ctx context.Context, token identity.PrivateKey, name string, keys []identity.PrivateKey) error {
-	return c.sendRequest(ctx, enrolment.NewRequest(token, name, keys, c.listVoters()))
+	return c.sendRequest(ctx, func(voters voterchain.Keys) *enrolment.Request {
+		return enrolment.NewRequest(token, name, keys, voters)
+	})
 }
 
 // RotateKey gives the member with the key current the key next. Its errors are those of Join.
 func (c *Client) RotateKey(ctx context.Context, current, next identity.PrivateKey) error {
-	return c.sendRequest(ctx, enrolment.NewRequest(current, "", []identity.PrivateKey{next}, c.listVoters()))
+	return c.sendRequest(ctx, func(voters voterchain.Keys) *enrolment.Request {
+		return enrolment.NewRequest(current, "", []identity.PrivateKey{next}, voters)
+	})
 }
 
 // ProbeQuorum returns nil if the node with key at address reaches a voter that is in contact with a quorum.
@@ -96,8 +103,11 @@ func (c *Client) listEndpoints() []*endpoint {
 	return slices.Concat(others, voters)
 }
 
+// requestBuilder returns a request that accepts the verdict of each of voters.
+type requestBuilder func(voters voterchain.Keys) *enrolment.Request
+
 // sendRequest starts each endpoint when the one before it has failed, or after attemptStagger.
-func (c *Client) sendRequest(ctx context.Context, request *enrolment.Request) error {
+func (c *Client) sendRequest(ctx context.Context, buildRequest requestBuilder) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	endpoints := c.listEndpoints()
@@ -106,7 +116,7 @@ func (c *Client) sendRequest(ctx context.Context, request *enrolment.Request) er
 	for _, target := range endpoints {
 		failed := make(chan struct{}, 1)
 		attempts.Go(func() {
-			if reason, hasVerdict := c.retryEndpoint(ctx, target, request, failed); hasVerdict {
+			if reason, hasVerdict := c.retryEndpoint(ctx, target, buildRequest, failed); hasVerdict {
 				reasons <- reason
 				cancel()
 			}
@@ -134,8 +144,9 @@ func (c *Client) sendRequest(ctx context.Context, request *enrolment.Request) er
 
 // retryEndpoint returns when it has a verdict, or ctx has ended.
 func (c *Client) retryEndpoint(
-	ctx context.Context, target *endpoint, request *enrolment.Request, failed chan<- struct{},
+	ctx context.Context, target *endpoint, buildRequest requestBuilder, failed chan<- struct{},
 ) (reason string, hasVerdict bool) {
+	request, failureCount := buildRequest(c.listVoters()), 0
 	for {
 		reason, err := c.queryEndpoint(ctx, target, request)
 		if err == nil {
@@ -148,6 +159,11 @@ func (c *Client) retryEndpoint(
 		if !errors.Is(err, transport.ErrBusy) {
 			syncutil.Notify(failed)
 			delay = max(delay, retryDelay/2+rand.N(retryDelay))
+			if failureCount++; failureCount%failuresPerLinkQuery == 1 {
+				if voters := c.findNewerVoters(ctx, target, request); len(voters) > 0 {
+					request, failureCount = buildRequest(voters), 0
+				}
+			}
 		}
 		if syncutil.Sleep(ctx, delay) != nil {
 			return "", false

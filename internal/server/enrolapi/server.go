@@ -23,14 +23,15 @@ import (
 	"github.com/delvane/peerlog/internal/format/enrolment"
 	"github.com/delvane/peerlog/internal/format/membership"
 	"github.com/delvane/peerlog/internal/format/protocol"
+	"github.com/delvane/peerlog/internal/format/voterchain"
 	"github.com/delvane/peerlog/internal/network/transport"
 	"github.com/delvane/peerlog/internal/state/kv"
 )
 
 // The frames of a transport.StreamEnrolment: one request, and one reply.
 const (
-	frameRequest uint8 = iota + 1 // an enrolment.Request
-	frameVerdict                  // the verdict of the stream's acceptor
+	frameRequest uint8 = iota + 1 // an enrolment.Request, or its link query
+	frameVerdict                  // the verdict of the stream's acceptor, or its links
 	frameFailure                  // text; the request has no verdict
 )
 
@@ -76,15 +77,23 @@ func (s *Server) Close() { s.handlers.Close() }
 
 // serveQuery answers a key that may be no member, so its errors name no node.
 func (s *Server) serveQuery(ctx context.Context, query []byte) ([]byte, error) {
+	query, isLinkQuery := enrolment.CutLinkQuery(query)
 	request, err := enrolment.OpenRequest(query)
 	if err != nil {
 		return nil, err
+	}
+	if isLinkQuery {
+		proof, err := s.serveLinkQuery(ctx, request)
+		if err != nil {
+			return nil, errors.New("no voter has given its links")
+		}
+		return proof, nil
 	}
 	var verdict []byte
 	if s.voter != nil && request.Voters.Contains(s.transport.Self()) {
 		verdict, err = s.signVerdict(ctx, request, true)
 	} else if voter, isFound := s.selectVoter(request); isFound {
-		verdict, err = s.forwardRequest(ctx, voter, request)
+		verdict, err = s.exchangeFrame(ctx, voter, request.Encode())
 	} else {
 		return nil, errors.New("this node lists none of the device's voters; make a new token, or update the seeds")
 	}
@@ -101,23 +110,29 @@ func (s *Server) selectVoter(request *enrolment.Request) (voter identity.Key, is
 	if len(known) == 0 {
 		return identity.Key{}, false
 	}
-	rand.Shuffle(len(known), func(a, b int) { known[a], known[b] = known[b], known[a] })
-	for _, key := range known {
-		if peer, _ := s.transport.GetPeer(key); peer.IsResponsive {
-			return key, true
-		}
-	}
-	return known[0], true
+	return s.selectResponsive(known), true
 }
 
-func (s *Server) forwardRequest(ctx context.Context, voter identity.Key, request *enrolment.Request) ([]byte, error) {
+// selectResponsive returns a random one of voters, which it shuffles, and prefers one that is connected.
+func (s *Server) selectResponsive(voters voterchain.Keys) identity.Key {
+	rand.Shuffle(len(voters), func(a, b int) { voters[a], voters[b] = voters[b], voters[a] })
+	for _, key := range voters {
+		if peer, _ := s.transport.GetPeer(key); peer.IsResponsive {
+			return key
+		}
+	}
+	return voters[0]
+}
+
+// exchangeFrame returns the reply of voter to query, which is a request or a link query.
+func (s *Server) exchangeFrame(ctx context.Context, voter identity.Key, query []byte) ([]byte, error) {
 	stream, err := s.transport.OpenStream(ctx, voter, transport.StreamEnrolment)
 	if err != nil {
 		return nil, err
 	}
 	defer stream.Close()
 	defer context.AfterFunc(ctx, func() { stream.Close() })()
-	if err := errors.Join(stream.WriteFrame(frameRequest, request.Encode()), stream.Flush()); err != nil {
+	if err := errors.Join(stream.WriteFrame(frameRequest, query), stream.Flush()); err != nil {
 		return nil, err
 	}
 	frameType, reply, err := stream.ReadFrame()
@@ -140,6 +155,7 @@ func (s *Server) serveStream(ctx context.Context, stream *transport.Stream) {
 	if err != nil || frameType != frameRequest {
 		return
 	}
+	payload, isLinkQuery := enrolment.CutLinkQuery(payload)
 	request, err := enrolment.OpenRequest(payload)
 	if err != nil {
 		return
@@ -147,7 +163,12 @@ func (s *Server) serveStream(ctx context.Context, stream *transport.Stream) {
 	// Two voters with different leaders must not pass a request back and forth.
 	mayForward := sender.Role != membership.RoleVoter || !request.Voters.Contains(sender.Key)
 	frameType = frameVerdict
-	reply, err := s.signVerdict(ctx, request, mayForward)
+	var reply []byte
+	if isLinkQuery {
+		reply, err = s.encodeProof(request)
+	} else {
+		reply, err = s.signVerdict(ctx, request, mayForward)
+	}
 	if err != nil {
 		s.voter.Logger.Debug("an enrolment request has no verdict", "error", err)
 		frameType, reply = frameFailure, fmt.Appendf(nil, "%.512v", err)
@@ -184,7 +205,7 @@ func (s *Server) decideRequest(ctx context.Context, request *enrolment.Request, 
 	if leader.IsZero() || !mayForward {
 		return errors.New("the voter is not the leader")
 	}
-	verdict, err := s.forwardRequest(ctx, leader, request)
+	verdict, err := s.exchangeFrame(ctx, leader, request.Encode())
 	if err != nil {
 		return err
 	}
