@@ -257,6 +257,9 @@ func (*pebbleEngine) CanReleaseWithin(uint64, int64) bool { return true }
 func (e *pebbleEngine) GetStatistics() engine.Statistics {
 	e.mutex.RLock()
 	defer e.mutex.RUnlock()
+	if len(e.views) == 0 { // during the store's recovery
+		return engine.Statistics{ReleasedIndex: e.recovered.RaftIndex}
+	}
 	return engine.Statistics{ReleasedIndex: e.releasedIndex, OldestIndex: e.views[0].LogIndex}
 }
 

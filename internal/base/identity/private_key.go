@@ -117,7 +117,8 @@ func checkPermissions(path string) error {
 	const forbiddenBits = 0o027
 	info, err := os.Stat(path)
 	if err == nil && info.Mode().Perm()&forbiddenBits != 0 && runtime.GOOS != "windows" { // Windows has ACLs instead
-		return fmt.Errorf("key file %s has mode %04o, which gives other users access; run chmod 600 on it", path, info.Mode().Perm())
+		return fmt.Errorf("key file %s has mode %04o, which gives other users access; run chmod 600 on it",
+			path, info.Mode().Perm())
 	}
 	return err
 }

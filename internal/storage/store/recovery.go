@@ -31,7 +31,8 @@ func (s *Store) recoverState(initialMembers *membership.List, initialVersion ver
 	baseIndex, _ := s.log.Base()
 	lastIndex, _ := s.log.Last()
 	if baseIndex > state.RaftIndex || lastIndex < replayThrough {
-		return fmt.Errorf("%w: the checkpoint needs the log after entry %d through entry %d, but the log goes from after %d through %d",
+		return fmt.Errorf(
+			"%w: the checkpoint needs the log after entry %d through entry %d, but the log goes from after %d through %d",
 			ErrCorrupt, state.RaftIndex, replayThrough, baseIndex, lastIndex)
 	}
 	if releasedIndex := s.engine.GetStatistics().ReleasedIndex; baseIndex > releasedIndex {
@@ -56,7 +57,8 @@ func (s *Store) recoverState(initialMembers *membership.List, initialVersion ver
 		}
 	}
 	s.recordFilterForRepair()
-	s.discardFiles(datafile.SubtractFiles(s.directory.ListInitialFiles(), append(s.engine.ListFiles(), s.staged.listFiles()...)))
+	usedFiles := append(s.engine.ListFiles(), s.staged.listFiles()...)
+	s.discardFiles(datafile.SubtractFiles(s.directory.ListInitialFiles(), usedFiles))
 	if err := s.replayLog(state.RaftIndex+1, max(replayThrough, min(s.log.HardState().Commit, lastIndex))); err != nil {
 		return err
 	}
