@@ -91,7 +91,8 @@ type Report struct {
 	// RetiredFor and RetiredNumber identify the plan for which the node has retired. RetiredNumber is 0 without one.
 	RetiredFor    identity.ClusterID `json:"retired_for"`
 	RetiredNumber uint64             `json:"retired_number"`
-	// EndorsedPlans is for DecodeEndorsedPlans. A node of protocol version 3 omits it.
+	// RetiredPlan encodes that plan, and EndorsedPlans is for DecodeEndorsedPlans. Protocol version 3 omits both.
+	RetiredPlan   []byte `json:"retired_plan"`
 	EndorsedPlans []byte `json:"endorsed_plans"`
 	// OutdatedKeys are the nodes that have last connected to this one with a version that knows no successions.
 	OutdatedKeys []identity.Key `json:"outdated_keys"`

@@ -220,7 +220,7 @@ func (s *Server) createReport(members *membership.List, logIndex uint64) Report 
 		}
 	}
 	if plan := node.Record.RetiredFor; plan != nil {
-		report.RetiredFor, report.RetiredNumber = plan.ID(), plan.Number
+		report.RetiredFor, report.RetiredNumber, report.RetiredPlan = plan.ID(), plan.Number, plan.Append(nil)
 		if endorsed, isKnown, _ := node.Directory.listEndorsed(node.Record); isKnown && !node.Record.IsFounding {
 			report.EndorsedPlans = appendPlans(nil, endorsed)
 		}

@@ -89,11 +89,13 @@ type Proposal struct {
 	newVoters []identity.Key
 	// newVoterPeak is what each of newVoters copies before the successor starts.
 	newVoterPeak peakUsage
+	// isLosslessPlanContinued is described at continueLosslessPlan.
+	isLosslessPlanContinued bool
 }
 
 // HasEveryParentWrite reports whether only the writes of the Superseded successors can be lost.
 func (p *Proposal) HasEveryParentWrite() bool {
-	return p.Source != "" && p.survey.Reports[p.sourceKey].HasLeader
+	return p.isLosslessPlanContinued || p.Source != "" && p.survey.Reports[p.sourceKey].HasLeader
 }
 
 // proposer derives a Proposal in steps, each of which may refuse.
@@ -127,6 +129,7 @@ func Propose(survey *Survey, options *Options) (*Proposal, error) {
 		p.checkBackupSuccession, p.chooseMembers, p.checkSigner,
 		p.classifyVoters, p.addUnlistedVoters, p.selectAddedVoters, p.checkNoLeader, p.checkAbsentVoters,
 		p.chooseSource, p.checkNoNewerData, p.chooseHistoryHolders, p.checkSpace, p.chooseIndexes, p.createPlan,
+		p.continueLosslessPlan,
 	} {
 		if err := step(); err != nil {
 			return nil, err
