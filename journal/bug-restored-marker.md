@@ -11,6 +11,9 @@ That covers `cp`, an archive, `rsync` and a backup tool, on followers and leaves
 **Option that lost.** The change time of the file would also expose `cp -p` onto the existing marker. But `chown -R` in a container's entry point moves it too, and every restart would then count as a reboot.
 The two times that are used need no agreement with the present clock, so no step of the clock voids a marker.
 
+**A bug of the first fix.** An independent model tester read that an idle node of the previous release writes the same marker again at its start. After a rollback and a second upgrade, that passed for a copy.
+This release now sets an unused field, which earlier ones reset, so their writes always differ.
+
 **What remains** is in [the limits of recovery](limits-of-recovery.md).
 
 **Cost.** Two reads of the clock for each write of the marker. A marker that you move to another file system is void.

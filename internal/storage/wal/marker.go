@@ -113,7 +113,9 @@ func (m *MarkerFile) Read() (Marker, bool) {
 			return Marker{}, false
 		}
 		marker.StartID, marker.Commit = extension.StartID, extension.Commit
-		marker.NextIndex, marker.NextTerm = extension.NextIndex, extension.NextTerm
+		if extension.NextIndex != 0 {
+			marker.NextIndex, marker.NextTerm = extension.NextIndex, extension.NextTerm
+		}
 	}
 	return marker, true
 }
@@ -141,6 +143,9 @@ func (m *MarkerFile) encodeBlocks(marker Marker) []byte {
 	extension := markerExtension{
 		Block: block, StartID: marker.StartID, Commit: marker.Commit,
 		NextIndex: marker.NextIndex, NextTerm: marker.NextTerm,
+	}
+	if extension.NextIndex == 0 {
+		extension.NextTerm = stampedNextTerm
 	}
 	return append(encodeBlock(markerMagic, &block), encodeBlock(markerMagic, &extension)...)
 }

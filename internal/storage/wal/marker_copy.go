@@ -1,6 +1,7 @@
 package wal
 
 import (
+	"math"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -14,6 +15,10 @@ import (
 
 // maxMarkerWriteDelay bounds the time from a markerStamp to the write that stores it.
 const maxMarkerWriteDelay = 200 * time.Millisecond
+
+// stampedNextTerm is the NextTerm of a marker without a NextIndex. Earlier releases ignore it and write 0, so their
+// blocks never match a markerStamp, even if they store the same marker again.
+const stampedNextTerm = math.MaxUint64
 
 // markerStamp follows the blocks of a marker. Earlier releases overwrite only those, so it has their checksum.
 type markerStamp struct {

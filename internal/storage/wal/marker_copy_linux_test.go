@@ -34,7 +34,8 @@ func TestMarkerThatIsRestoredFromACopyIsVoid(t *testing.T) {
 			require.NoError(t, os.Rename(path+".moved", path))
 		}},
 		"written by an earlier release": {change: func(t *testing.T, path string, content []byte, _ time.Time) {
-			copy(content, (&MarkerFile{bootIDHash: sha256.Sum256([]byte("boot"))}).encodeBlocks(Marker{LastIndex: 8}))
+			block := markerBlock{BootIDHash: sha256.Sum256([]byte("boot")), LastIndex: 7} // an idle node repeats its marker
+			copy(content, append(encodeBlock(markerMagic, &block), encodeBlock(markerMagic, &markerExtension{Block: block})...))
 			require.NoError(t, os.WriteFile(path, content, 0o600))
 		}},
 	} {
