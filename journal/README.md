@@ -218,6 +218,7 @@ An entry describes the code of its time, and names any later entry that has repl
 - [`recover` stated a loss from log index 0 for survivors of version 3](bug-recover-states-loss-from-zero.md)
 - [Recovery waited for ever for a best log that could not win](bug-recovery-waits-for-best-log.md)
 - [A removed voter ran on, and a member exited as removed](bug-removed-voter-runs-on.md)
+- [A repeated `recover --add-voters` reported a loss that had not happened](bug-repeated-growth-reports-loss.md)
 - [A repeated handover was refused while the first one went on](bug-repeated-handover.md)
 - [A returning voter kept losing a healthy leader](bug-replayed-learner-list.md)
 - [A marker that was restored from a copy verified an old disk](bug-restored-marker.md)

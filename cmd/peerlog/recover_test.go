@@ -299,6 +299,7 @@ func TestOfflineLeafAdoptsTwoSuccessionsOfAnUnknownSigner(t *testing.T) {
 
 	c.startNodes("leaf-1")
 	require.Empty(t, c.waitForSuccession("leaf-1", 2))
+	c.run(0, "wait", "leaf-1")
 	c.requireOutput("Bern\n", "get", "truck/1/route", "--node", "leaf-1", "--local")
 	c.requireRetired("voter-1")
 	c.requireRetired("voter-3")
