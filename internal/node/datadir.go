@@ -93,13 +93,25 @@ type DataDirectory struct {
 // OpenDataDirectory creates or opens the data directory of config, locks it, and
 // verifies that it belongs to key in config's cluster and role.
 func OpenDataDirectory(fs vfs.FS, config *Config, key identity.Key) (*DataDirectory, error) {
+	d, err := createDataDirectory(fs, config, key)
+	if err != nil {
+		return nil, err
+	}
+	if err := d.resumeDeletion(); err != nil {
+		return nil, errors.Join(err, d.Close())
+	}
+	return d, nil
+}
+
+// createDataDirectory is OpenDataDirectory without resumeDeletion, which a node calls once it serves its status.
+func createDataDirectory(fs vfs.FS, config *Config, key identity.Key) (*DataDirectory, error) {
 	if err := disk.CreateDirectory(fs, config.DataDirectory); err != nil {
 		return nil, fmt.Errorf("create data_dir: %w", err)
 	}
 	return lockDataDirectory(fs, config, key)
 }
 
-// reopenDataDirectory is OpenDataDirectory for a directory that must exist. It writes nothing to any other.
+// reopenDataDirectory is createDataDirectory for a directory that must exist. It writes nothing to any other.
 func reopenDataDirectory(fs vfs.FS, config *Config, key identity.Key) (*DataDirectory, error) {
 	if err := verifyOwner(fs, config, key); err != nil {
 		return nil, err
@@ -143,10 +155,15 @@ func lockDataDirectory(fs vfs.FS, config *Config, key identity.Key) (_ *DataDire
 	if err := errors.Join(d.resumeMove(damagedName), d.resumeMove(discardedName), d.resumeInstall()); err != nil {
 		return nil, fmt.Errorf("finish an interrupted move in data_dir: %w", err)
 	}
-	if err := d.removeDiscarded(); err != nil {
-		return nil, fmt.Errorf("finish an interrupted deletion in data_dir: %w", err)
-	}
 	return d, nil
+}
+
+// resumeDeletion can take minutes.
+func (d *DataDirectory) resumeDeletion() error {
+	if err := d.removeDiscarded(); err != nil {
+		return fmt.Errorf("finish an interrupted deletion in data_dir: %w", err)
+	}
+	return nil
 }
 
 // Close releases the locks.

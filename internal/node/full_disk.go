@@ -79,7 +79,7 @@ func (i *instance) checkReplacement(ctx context.Context) error {
 		return nil
 	}
 	position, space := i.store.Position(), i.store.GetDiskSpace()
-	paddedBytes := size.Bytes + size.Bytes/4 // the estimate is from a sample
+	paddedBytes := size.GetPaddedBytes()
 	// The working space is that of the old keys, which may be many more.
 	fits := paddedBytes+min(space.WorkingBytes, space.CapacityBytes/2) <= space.CapacityBytes
 	// After an estimate that was too low, the same download must not start again and again.

@@ -207,9 +207,14 @@ func (m *repairSpaceMonitor) lacksSpace() bool {
 		return true
 	case time.Since(m.lastShrinkTime) < feedResumeTimeout:
 		return false
-	case m.catchUp != nil:
-		return m.catchUp.GetStatus().State == feed.StateDiskFull
 	default:
-		return m.subscriber.GetStatus().State == feed.StateDiskFull
+		return m.getFeedStatus().State == feed.StateDiskFull
 	}
+}
+
+func (m *repairSpaceMonitor) getFeedStatus() feed.Status {
+	if m.catchUp != nil {
+		return m.catchUp.GetStatus()
+	}
+	return m.subscriber.GetStatus()
 }

@@ -196,7 +196,11 @@ func (p *process) beginRepair(ctx context.Context, damage error) error {
 			return problem
 		}
 	}
-	p.logger.Error("data is damaged; replacing it by a copy from peers", "error", damage)
+	if errors.Is(damage, errSnapshotFitsInPlace) {
+		p.logger.Warn("replacing the outdated data by a copy from peers", "reason", damage)
+	} else {
+		p.logger.Error("data is damaged; replacing it by a copy from peers", "error", damage)
+	}
 	p.populatedPaths = nil
 	p.loggedRefusal = ""
 	if err := p.directory.requestRepair(); err != nil {

@@ -227,7 +227,7 @@ func (p *process) handleStorageError(ctx context.Context, err, previous error) {
 	p.storageFailureCount.Add(1)
 	isDamaged := errors.Is(err, wal.ErrCorrupt) || errors.Is(err, store.ErrCorrupt) || errors.Is(err, record.ErrCorrupt)
 	switch {
-	case isDamaged:
+	case isDamaged || errors.Is(err, errSnapshotFitsInPlace):
 		err = p.beginRepair(ctx, err)
 	case errors.Is(err, errReplacementFits):
 		p.logger.Warn("discarding the data to copy it from peers", "reason", err)
@@ -264,7 +264,7 @@ func (p *process) lockDirectory() (err error) {
 		return nil
 	}
 	p.hasTriedOpening = true
-	if p.directory, err = OpenDataDirectory(p.disk, &p.config, p.privateKey.GetFirstKey()); err == nil {
+	if p.directory, err = createDataDirectory(p.disk, &p.config, p.privateKey.GetFirstKey()); err == nil {
 		p.startLocation = nil
 	}
 	if disk.IsFull(err) || errors.Is(err, syscall.EIO) || errors.Is(err, parts.ErrUnavailable) {
@@ -287,6 +287,12 @@ func (p *process) closeDirectory() {
 
 func (p *process) runInstance(ctx context.Context) (err error) {
 	p.hasOpenedStorage = false
+	if err := p.lockDirectory(); err != nil {
+		return err
+	}
+	if err := p.directory.resumeDeletion(); err != nil { // the next step may need its space
+		return storageError{err}
+	}
 	if err := p.openDirectory(); err != nil {
 		return err
 	}

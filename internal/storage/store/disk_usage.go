@@ -44,3 +44,15 @@ func (s *Store) GetDiskUsage() (usedBytes, capacityBytes int64) {
 	}
 	return usedBytes, capacityBytes
 }
+
+// HasRoomInPlaceOfState reports whether a snapshot of snapshotBytes fits once the state and the log below the floor
+// are deleted, and does not fit beside them.
+func (s *Store) HasRoomInPlaceOfState(snapshotBytes int64) bool {
+	space := s.GetDiskSpace()
+	_, stagedBytes := s.GetStagedProgress()
+	roomBytes := space.CapacityBytes + stagedBytes - space.WorkingBytes
+	if space.logSpace == nil {
+		roomBytes -= s.getProtectedBytes()
+	}
+	return snapshotBytes <= roomBytes && snapshotBytes > space.getOwnHeadroomBytes()+stagedBytes
+}
