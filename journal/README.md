@@ -534,6 +534,7 @@ An entry describes the code of its time, and names any later entry that has repl
 - [A new disk with a dot file or a quota file waited for an operator](bug-new-disk-with-placeholder.md)
 - [Two kinds of new volume did not count as empty](bug-new-volume-not-empty.md)
 - [A watch on a new voter with a full disk ends as compacted](bug-new-voter-full-disk-compacted.md)
+- [A node serves no status while it deletes a discarded replica](bug-no-status-during-deletion.md)
 - [A short storage outage deleted intact events](bug-outage-deletes-history.md)
 - [A past full disk blocked backups and the removal of a dead voter](bug-past-full-disk-blocks-removal.md)
 - [Puts stay refused after a disk quota is raised](bug-raised-quota-blocks-puts.md)
@@ -591,6 +592,7 @@ An entry describes the code of its time, and names any later entry that has repl
 - [A backup during a salvage omitted events](bug-backup-during-salvage.md)
 - [A backup from a follower omitted events during an upgrade](bug-backup-during-upgrade.md)
 - [A backup from a follower omitted events that every voter retained](bug-backup-from-shorter-log.md)
+- [A backup under load holds dead values, and its restore runs out of space](bug-backup-holds-dead-values.md)
 - [A backup missed acknowledged member changes and leases](bug-backup-misses-leases-and-member-changes.md)
 - [A backup of a killed voter omitted its last acknowledged writes](bug-backup-of-killed-voter.md)
 - [A slow backup replaced a newer one of the same name](bug-backup-replaces-newer-file.md)

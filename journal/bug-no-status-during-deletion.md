@@ -1,5 +1,5 @@
 # A node serves no status while it deletes a discarded replica
-Area: operations
+Area: storage
 
 **Found by** an independent model tester. A node that was stopped while it discarded its replica finished the deletion at its next start, at about 500 MB/s. Its HTTP port stayed closed meanwhile, so a liveness probe could restart it again.
 

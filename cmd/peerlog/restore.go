@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"os"
 	"path/filepath"
 	"time"
@@ -290,6 +291,14 @@ func loadRestoreSource(
 		return identity.ClusterID{}, err
 	}
 	defer file.Close()
+	if _, err := file.Seek(0, io.SeekStart); err == nil { // a pipe can be read only once
+		if err := destination.ScanFile(ctx, progress.trackFile("scanning", file)); err != nil {
+			return identity.ClusterID{}, fmt.Errorf("%s: %w", options.backupPath, err)
+		}
+		if _, err := file.Seek(0, io.SeekStart); err != nil {
+			return identity.ClusterID{}, err
+		}
+	}
 	summary, err := destination.LoadFileWithTail(ctx, progress.trackFile("loading", file))
 	if err != nil {
 		return identity.ClusterID{}, fmt.Errorf("%s: %w", options.backupPath, err)

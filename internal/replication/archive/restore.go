@@ -67,6 +67,12 @@ func (a *Archive) Restore(ctx context.Context, destination *backup.Replica, limi
 		return Restored{}, fmt.Errorf("%s is of cluster %s, and the log of %s",
 			base.backupName, base.ClusterID, segments.latest.clusterID)
 	}
+	_, err = a.readBackup(ctx, base.backupName, func(input io.Reader) (backup.Summary, error) {
+		return backup.Summary{}, destination.ScanFile(ctx, input)
+	})
+	if err != nil {
+		return Restored{}, err
+	}
 	summary, err := a.readBackup(ctx, base.backupName, func(input io.Reader) (backup.Summary, error) {
 		return destination.LoadFile(ctx, input)
 	})

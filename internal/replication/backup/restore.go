@@ -45,6 +45,7 @@ type Replica struct {
 	keepsLeases bool
 	// incompleteEntries is described at reconstruct.Report.
 	incompleteEntries map[uint64]bool
+	superseded        store.SupersededChanges // zero unless ScanFile was called
 }
 
 // rebase is the step from an old history to a new one.
@@ -80,6 +81,14 @@ func OpenReplica(fileSystem vfs.FS, logDirectory, stateDirectory string) (*Repli
 // Close closes the store and the log.
 func (r *Replica) Close() error { return errors.Join(r.Store.Close(), r.Log.Close()) }
 
+// ScanFile reads the state in a backup file, so that the load of the same file stores only the last value of each key.
+// A backup that was taken under load can have several.
+func (r *Replica) ScanFile(ctx context.Context, input io.Reader) error {
+	return newFileReader(input).readChunks(func(chunk []byte) error {
+		return cmp.Or(ctx.Err(), r.superseded.ScanChunk(chunk))
+	})
+}
+
 // LoadFile fills the empty replica from a backup file, without its tail.
 // After an error the caller must discard the replica.
 func (r *Replica) LoadFile(ctx context.Context, input io.Reader) (Summary, error) {
@@ -101,7 +110,11 @@ func (r *Replica) loadFrom(
 			if err := ctx.Err(); err != nil {
 				return err
 			}
-			return addChunk(chunk)
+			filtered, err := r.superseded.FilterChunk(chunk)
+			if err != nil {
+				return fmt.Errorf("%w: %w", ErrInvalid, err)
+			}
+			return addChunk(filtered)
 		})
 	})
 	if err == nil && file.hasEvents {

@@ -295,5 +295,6 @@ func exportChunks(ctx context.Context, source *store.Store, visit func(chunk []b
 	}
 	defer export.Close()
 	export.RunInBackground()
+	export.KeepLastChanges()
 	return snapshot.SendChunks(ctx, export, func(chunk snapshot.Chunk) error { return visit(chunk.Data) })
 }
