@@ -50,6 +50,8 @@ type EventSource struct {
 	Prefix         string
 	RetentionBytes int64
 	JoinIndex      uint64 // see history.EventRead
+	// ChecksFloor requires a voter to have every acknowledged event above the retention floor, even if its log is full.
+	ChecksFloor bool
 }
 
 // VerifyEvents reads the events through throughIndex from every source. A violation is final.
@@ -106,6 +108,9 @@ func (s EventSource) readEvents(ctx context.Context, throughIndex uint64) (histo
 	err = json.Unmarshal(reply.Document, &status)
 	// Retention drops whole segments, and a test's segment can be a quarter of the limit.
 	read.IsFull = status.LogBytes >= s.RetentionBytes/2
+	if policy := status.Retention; s.ChecksFloor && policy != nil && policy.Bytes != 0 {
+		read.FloorIndex = new(policy.FloorLogIndex)
+	}
 	return read, err
 }
 

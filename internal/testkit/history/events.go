@@ -61,6 +61,8 @@ type EventRead struct {
 	IsFull bool
 	// JoinIndex is a log index after which a follower or a leaf has kept its disk and its prefixes.
 	JoinIndex uint64
+	// FloorIndex, if not nil, is the log index of the retention floor that a voter had applied after the read.
+	FloorIndex *uint64
 }
 
 func (r *EventRead) isRefused(logIndex uint64) bool {
@@ -122,7 +124,7 @@ func CheckEventReads(appends []Append, reads []EventRead) []Violation {
 //
 // The cluster retains an event if a majority of the voters has it, or if no voter's log is full.
 // A node may lack such an event only at the start of its log, and only if its own log is full
-// or it is a follower or a leaf that joined later.
+// or it is a follower or a leaf that joined later. Nothing excuses a voter that lacks an event above its floor.
 func FindMissingEvent(appends []Append, reads []EventRead) error {
 	voters := slices.DeleteFunc(slices.Clone(reads), func(read EventRead) bool { return !read.IsVoter })
 	hasFullVoter := slices.ContainsFunc(voters, func(read EventRead) bool { return read.IsFull })
@@ -131,6 +133,9 @@ func FindMissingEvent(appends []Append, reads []EventRead) error {
 		for _, voter := range voters {
 			if !voter.isRefused(appended.LogIndex) {
 				holderCount++
+			} else if voter.FloorIndex != nil && appended.LogIndex > *voter.FloorIndex && voter.selects(appended) {
+				return fmt.Errorf("%s lacks %+v above its retention floor %d; it refused the log indexes %v",
+					voter.Node, appended, *voter.FloorIndex, voter.Refused)
 			}
 		}
 		if hasFullVoter && holderCount <= len(voters)/2 {

@@ -58,6 +58,8 @@ func TestFindMissingEvent(t *testing.T) {
 	earlyFollower.IsVoter, earlyFollower.JoinIndex = false, 5
 	fullWithGap := newEventRead(IndexRange{First: 15, Last: 25}, 1, 3)
 	fullWithGap.IsFull = true
+	fullAtFloor, fullAboveFloor := full, full
+	fullAtFloor.FloorIndex, fullAboveFloor.FloorIndex = new(uint64(15)), new(uint64(5))
 	for name, test := range map[string]struct {
 		reads     []EventRead
 		isMissing bool
@@ -68,6 +70,8 @@ func TestFindMissingEvent(t *testing.T) {
 		"retention has passed the event":  {reads: []EventRead{full, full, short, earlyFollower}},
 		"a follower joined later":         {reads: []EventRead{whole, lateFollower}},
 		"a follower joined earlier":       {reads: []EventRead{whole, earlyFollower}, isMissing: true},
+		"the floor has passed the event":  {reads: []EventRead{fullAtFloor, fullAtFloor, full}},
+		"the event is above the floor":    {reads: []EventRead{fullAboveFloor, fullAboveFloor, full}, isMissing: true},
 		"a full voter has a gap":          {reads: []EventRead{whole, whole, fullWithGap}, isMissing: true},
 	} {
 		require.Equal(t, test.isMissing, FindMissingEvent(sampleAppends, test.reads) != nil, name)

@@ -64,7 +64,7 @@ func (c *cluster) openEventSource(m *machine) chaos.EventSource {
 	config, _ := m.editConfig(func(*node.Config) {})
 	source := chaos.EventSource{
 		Member: m.member, Client: reader.Client, Prefix: recordedPrefix,
-		RetentionBytes: config.RetentionBytes, JoinIndex: m.joinIndex,
+		RetentionBytes: config.RetentionBytes, JoinIndex: m.joinIndex, ChecksFloor: true,
 	}
 	if m.member.Role == membership.RoleLeaf {
 		source.Prefix = leafPrefix
