@@ -35,6 +35,8 @@ func (i *instance) startOutbox() error {
 	if err != nil {
 		return storageError{err}
 	}
+	i.deleteFormerMembers()
+	i.publishFormerMembers()
 	i.outbox = outbox.Start(outbox.Config{
 		Store: store, Transport: i.transport, ClusterID: i.config.ClusterID, LeafKey: i.privateKey,
 		GetLogIndex: i.service.GetLogIndex, Logger: i.logger, Registerer: i.registry,
@@ -43,6 +45,7 @@ func (i *instance) startOutbox() error {
 	i.outboxStore = store
 	i.onStop(func() {
 		i.outbox.Close()
+		i.deleteFormerMembers()
 		if err := store.Close(); err != nil {
 			i.logger.Warn("cannot save the progress of the outbox", "error", err)
 		}

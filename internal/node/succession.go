@@ -144,6 +144,7 @@ func (i *instance) checkReplica(node *recovery.Node) error {
 		return &FinalError{message: fmt.Sprintf("succession %d has replaced this voter's cluster by one without it; "+
 			"its data is unchanged, and may hold writes that the successor lacks", last.Number)}
 	}
+	i.saveFormerMembers()
 	if !recovery.IsPrefix(node.Replica, &record) {
 		index, term := i.log.Last()
 		return divergenceError{fmt.Errorf("its log ends at Raft index %d of term %d", index, term)}
