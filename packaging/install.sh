@@ -56,6 +56,16 @@ replace_file() {
 	mv -f "$3.installing" "$3"
 }
 
+# Copies each ReadWritePaths= that an operator has added to the installed unit $1 into a drop-in, which no deploy replaces.
+keep_writable_paths() {
+	if [ ! -f "$1" ] || ! grep -q '^ReadWritePaths=' "$1"; then return 0; fi
+	drop_in=$1.d/read-write-paths.conf
+	install -d -m 755 "$1.d"
+	{ echo '[Service]' && grep -hs '^ReadWritePaths=' "$drop_in" "$1" | sort -u; } >"$drop_in.new"
+	replace_file 644 "$drop_in.new" "$drop_in"
+	rm "$drop_in.new"
+}
+
 # Runs find, with the arguments after $1, on the entries of the data directory $1 other than owner.json.
 find_data_entries() {
 	data_directory=$1
@@ -84,6 +94,9 @@ data=$(get_installed_path data_dir)
 key_file=$(get_setting key_file "$settings")
 installed_key_file=$(get_installed_path key_file)
 [ -e "$key_file" ] || key_file=$installed_key_file
+[ -e "$key_file" ] || refuse_install "neither the directory nor $key_file has its key." \
+	"If that was lost with a disk, run 'peerlog keygen' for a new $(basename "$key_file") in the node's directory," \
+	"pass its output to 'peerlog member update $name --key', and deploy again. A voter must be replaced instead."
 key=$("$release/peerlog" keygen --show "$key_file")
 first_key=$("$release/peerlog" keygen --show-first "$key_file")
 
@@ -139,6 +152,7 @@ id peerlog >/dev/null 2>&1 || useradd --system --user-group --home-dir /var/lib/
 executable=${DESTDIR-}/usr/local/bin/peerlog
 unit=${DESTDIR-}/etc/systemd/system/peerlog@.service
 replace_file 755 "$release/peerlog" "$executable"
+keep_writable_paths "$unit"
 replace_file 644 "$release/peerlog@.service" "$unit"
 install -d -m 700 "$state"
 systemctl daemon-reload

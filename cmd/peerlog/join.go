@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io/fs"
 	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"time"
@@ -13,6 +14,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/delvane/peerlog/internal/base/configfile"
+	"github.com/delvane/peerlog/internal/base/identity"
 	"github.com/delvane/peerlog/internal/format/enrolment"
 	"github.com/delvane/peerlog/internal/network/enrolclient"
 	"github.com/delvane/peerlog/internal/node"
@@ -57,7 +59,7 @@ relay or voter, and can be repeated. The flags of a node's settings go into its 
 		defer cancel()
 		members, err := node.Join(ctx, options)
 		if err != nil {
-			return convertEnrolmentError(err)
+			return convertEnrolmentError(addNewDiskRemedy(err, &options))
 		}
 		var lines []string
 		for _, member := range members {
@@ -68,6 +70,25 @@ relay or voter, and can be repeated. The flags of a node's settings go into its 
 		return errors.Join(output.Flush(), deleteTokenFile(tokenPath))
 	}
 	return command
+}
+
+// addNewDiskRemedy extends the refusal of a name that exists. A device whose disk was replaced has lost its keys.
+func addNewDiskRemedy(err error, options *node.JoinOptions) error {
+	refusal, isRefusal := errors.AsType[*enrolment.RefusalError](err)
+	if !isRefusal || !strings.Contains(refusal.Reason, fmt.Sprintf("name %q belongs to another", options.Name)) {
+		return err
+	}
+	members, _ := enrolment.ListMembers(options.Token.Role, options.Name) // the join has checked the name
+	var commands string
+	for _, member := range members {
+		key, loadErr := identity.LoadPrivateKey(filepath.Join(options.Directory, member.Name, node.KeyFileName))
+		if loadErr != nil {
+			return err
+		}
+		commands += fmt.Sprintf("\n  peerlog member update %s --key %s", member.Name, key.Public())
+	}
+	return enrolment.Refusef("%s. If that is this device with a new disk, have an admin run this, and join again:%s",
+		refusal.Reason, commands)
 }
 
 func addEnrolmentFlags(command *cobra.Command) (timeout *time.Duration, isJSON *bool) {
