@@ -68,7 +68,8 @@ func (m *Machine) findProblem() (problem string, awaitedNames []string) {
 	awaitedNames = m.group.listVoterNames(voters.awaitedIDs)
 	if voters.reachable.foundingCount == voters.reachableCount {
 		return fmt.Sprintf("waiting for the first start of the cluster: %d of its %d voters are reachable, "+
-			"and all are required", voters.reachableCount, len(m.group.voters)), awaitedNames
+			"and all are required; start %s, and if one already runs, check its log for a lost permit",
+			voters.reachableCount, len(m.group.voters), strings.Join(awaitedNames, ", ")), awaitedNames
 	}
 	return fmt.Sprintf("too few voters can prove that their disks are current: %d of %d are reachable, "+
 		"and %d of those have data; %s", voters.reachableCount, len(m.group.voters), voters.reachable.countWithData(),
@@ -100,5 +101,6 @@ func (m *Machine) describeMissingList() string {
 		return ""
 	}
 	return "this voter has no data, and no voter has given it any: check that it is a member, and that its " +
-		"seeds name a running voter; a founder of a new cluster needs the data directory that `peerlog init` wrote"
+		"seeds name a running voter; if the cluster has never started, this founder has lost its permit, " +
+		"so run `peerlog init` again, and deploy every node with --replace-data"
 }
