@@ -9,6 +9,7 @@ The same tester showed it for the own retry of a Go client that had roamed to su
 **Fix.** With a window below an hour, a direct attempt carries that time too if a follower or a leaf forwards it, if it has more than 16 KiB, or if it follows an attempt with no answer. Ending the stream would not do, because the kernel and a relay still deliver their buffers.
 
 **Cost.** Such a write takes a second round trip and upload if its sender has had no such refusal within a quarter of the window. One whose upload takes longer than that quarter fails, so it needs a longer window.
+A second model tester noted that this counts the backlog too: four concurrent writes of 3 s each can all fail with a window of 30 s. A longer limit would let an abandoned late retry apply twice again, so the cost stays.
 The first attempts of the small writes of a Go client carry no time, because every sporadic write would pay that round trip. A backlog of them on a slow link must still fit into the window. The rule needs cluster version 4.
 
 **Test.** `TestDirectAttemptThatCanOutlastItsWindowHasAClusterTime`.
