@@ -28,9 +28,7 @@ func (c *Client) repeatRotations(key identity.PrivateKey, network transport.Netw
 		}
 		c.expectsAdmission.Store(true)
 		ctx, cancel := context.WithTimeout(c.ctx, repetitionTimeout)
-		cluster := enrolclient.Client{
-			Network: network, Seeds: c.transport.ListKnownSeeds(), ClusterID: c.transport.GetClusterID(),
-		}
+		cluster := enrolclient.Client{Network: network, Seeds: c.transport.ListKnownSeeds()}
 		c.expectsAdmission.Store(cluster.RepeatRotation(ctx, key) == nil)
 		cancel()
 		if syncutil.Sleep(c.ctx, delay) != nil {

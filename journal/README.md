@@ -203,6 +203,7 @@ An entry describes the code of its time, and names any later entry that has repl
 - [A node with a lost history rejoined and answered](bug-lost-history-undetected.md)
 - [A voter whose lost member list lacked the leader never stopped](bug-lost-list-lacks-leader.md)
 - [A member removal that a forced recovery had lost stopped the healthy member](bug-lost-member-list.md)
+- [A founder without its permit blocked the first start, and no message said why](bug-lost-permit-has-wrong-message.md)
 - [A healthy majority elected nobody after a missed voter change](bug-majority-misses-voter-change.md)
 - [`move-leader` moved after "not applied", and moved twice](bug-move-leader-outcome.md)
 - [A voter that returned to its first machine was verified by an outdated marker](bug-outdated-marker.md)
@@ -314,6 +315,7 @@ An entry describes the code of its time, and names any later entry that has repl
 - [Two consumers with one cursor lost updates, or both ended](bug-consumers-share-cursor.md)
 - [After a restore, a cursor within a transaction skipped an appended event](bug-cursor-skips-restored-event.md)
 - [A range delete of long keys was refused below its limit](bug-delete-spends-read-budget.md)
+- [A short contact after a succession stopped a truck's outbox](bug-diverged-leaf-refuses-queued-writes.md)
 - [A cancelled etcd read sometimes kept the memory of its response](bug-dropped-response-memory.md)
 - [`/v1/enqueue` ignored the scope of a request ID](bug-enqueue-ignores-scope.md)
 - [A lagging voter refused an etcd read as an internal error](bug-etcd-lagging-read-internal.md)
@@ -737,6 +739,7 @@ An entry describes the code of its time, and names any later entry that has repl
 - [One `member update` undid a concurrent one](bug-concurrent-member-update.md)
 - [A removed or newly added `node` broke a client's reads](bug-configured-node-name.md)
 - [The demotion of the voter with `hold_cluster_version` ended the rollback](bug-demotion-ends-version-hold.md)
+- [A deploy gave no way back after a lost key, and deleted `ReadWritePaths=`](bug-deploy-after-lost-key-or-edited-unit.md)
 - [`deploy.sh --replace-data` left a dangling link](bug-deploy-dangling-link.md)
 - [`deploy.sh --replace-data` mishandled two layouts](bug-deploy-data-layouts.md)
 - [The deploy scripts overwrote private keys, and rolled a restored cluster back](bug-deploy-destroys-keys-and-data.md)

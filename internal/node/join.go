@@ -61,7 +61,7 @@ func Join(ctx context.Context, options JoinOptions) ([]JoinedMember, error) {
 		members[index].Key = privateKey.Public()
 		privateKeys = append(privateKeys, privateKey)
 	}
-	cluster := enrolclient.Client{Network: options.Network, Seeds: config.Seeds, ClusterID: config.ClusterID}
+	cluster := enrolclient.Client{Network: options.Network, Seeds: config.Seeds}
 	if cluster.Network == nil {
 		cluster.Network = config.getNetwork()
 	}

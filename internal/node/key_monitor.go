@@ -99,9 +99,7 @@ func (i *instance) repeatRotation(ctx context.Context) (isMember bool) {
 	}
 	ctx, cancel := context.WithTimeout(ctx, rotationTimeout)
 	defer cancel()
-	cluster := enrolclient.Client{
-		Network: i.getNetwork(), Seeds: i.transport.ListKnownSeeds(), ClusterID: i.transport.GetClusterID(),
-	}
+	cluster := enrolclient.Client{Network: i.getNetwork(), Seeds: i.transport.ListKnownSeeds()}
 	err := cluster.RepeatRotation(ctx, i.privateKey)
 	// A node that has no list with any of its keys may be about to be added.
 	members := i.transport.Members()

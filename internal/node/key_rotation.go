@@ -51,9 +51,7 @@ func (r *KeyRotator) RotateKey(ctx context.Context) (identity.Key, error) {
 
 // finishRotation keeps the next key after a refusal, because an earlier request with it may still be applied.
 func (r *KeyRotator) finishRotation(ctx context.Context, rotation *identity.KeyRotation) error {
-	cluster := enrolclient.Client{
-		Network: r.network, Seeds: r.config.ListKnownSeeds(r.cachePath, rotation.Current), ClusterID: r.config.ClusterID,
-	}
+	cluster := enrolclient.Client{Network: r.network, Seeds: r.config.ListKnownSeeds(r.cachePath, rotation.Current)}
 	if err := cluster.RotateKey(ctx, rotation.Current, rotation.Next); err != nil {
 		return err
 	}

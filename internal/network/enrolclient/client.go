@@ -40,8 +40,6 @@ type Client struct {
 	Network transport.Network
 	// Seeds may repeat a key.
 	Seeds []transport.Seed
-	// ClusterID is that with which the voters sign their links. With zero, the client follows none.
-	ClusterID identity.ClusterID
 }
 
 // endpoint is one address of a seed.

@@ -3,8 +3,6 @@ package enrolclient
 import (
 	"context"
 
-	"github.com/delvane/peerlog/internal/base/identity"
-	"github.com/delvane/peerlog/internal/base/wire"
 	"github.com/delvane/peerlog/internal/format/enrolment"
 	"github.com/delvane/peerlog/internal/format/voterchain"
 	"github.com/delvane/peerlog/internal/network/transport"
@@ -15,18 +13,11 @@ const failuresPerLinkQuery = 4
 
 // findNewerVoters returns the voters that have followed those of request, if target proves any, and otherwise nil.
 func (c *Client) findNewerVoters(ctx context.Context, target *endpoint, request *enrolment.Request) voterchain.Keys {
-	if c.ClusterID == (identity.ClusterID{}) {
-		return nil
-	}
 	reply, err := transport.QueryEnrolment(ctx, c.Network, target.seed.Key, target.address, request.EncodeLinkQuery())
 	if err != nil {
 		return nil
 	}
-	links, err := wire.Decode(reply, voterchain.ReadLinks)
-	if err != nil {
-		return nil
-	}
-	voters, err := voterchain.FollowProof(c.ClusterID, request.Voters, links)
+	voters, err := request.FollowLinkReply(reply)
 	if err != nil || voters.Equal(request.Voters) {
 		return nil
 	}

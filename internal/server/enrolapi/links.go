@@ -5,6 +5,7 @@ import (
 	"errors"
 	"slices"
 
+	"github.com/delvane/peerlog/internal/base/identity"
 	"github.com/delvane/peerlog/internal/format/enrolment"
 	"github.com/delvane/peerlog/internal/format/voterchain"
 )
@@ -19,7 +20,7 @@ func (s *Server) serveLinkQuery(ctx context.Context, request *enrolment.Request)
 	}
 	current := s.transport.GetVoterList().Keys
 	if current.Equal(request.Voters) || len(current) == 0 {
-		return voterchain.AppendLinks(nil, nil), nil
+		return enrolment.EncodeLinkReply(identity.ClusterID{}, nil), nil
 	}
 	return s.exchangeFrame(ctx, s.selectResponsive(slices.Clone(current)), request.EncodeLinkQuery())
 }
@@ -30,5 +31,5 @@ func (s *Server) encodeProof(request *enrolment.Request) ([]byte, error) {
 		return nil, errors.New("the request has no valid token or key")
 	}
 	proof := voterchain.SelectProof(s.transport.ListVoterLinks(), request.Voters, maxProofBytes)
-	return voterchain.AppendLinks(nil, proof), nil
+	return enrolment.EncodeLinkReply(s.transport.GetClusterID(), proof), nil
 }
