@@ -20,10 +20,10 @@ import (
 //	'I' owner key | lease ID   (empty): from cluster version 4 on, the owner has that lease
 //	'a' lease ID | user key    the key is attached: 1 once a lock recipe has adopted it, and (empty) until then;
 //	                           cluster version 2 also wrote 2 and 3 for (empty), and 4 for 1
-//	'j' lease ID | user key    key | value of the job that the user key claims
+//	'j' lease ID | user key    key | value of the job that the user key claims; see job_lease.go
 //	'j' 0 | job key            the 'j' key of the job's newest claim, which alone returns the job;
-//	'J' job key                the delay that was scheduled during a claim of that job; see next_job.go
 //	                           latest_claim.go has what precedes it, and what remains of a returned job
+//	'J' job key                the delay that was scheduled during a claim of that job; see next_job.go
 //	'u' session ID             the client's time of a session that a write has opened recently
 //	'U'                        the latest time among the 'u' keys that have expired
 //	's' session ID             owner key | deadline
