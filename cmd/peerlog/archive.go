@@ -135,7 +135,7 @@ func runArchiver(command *cobra.Command, options *archiveOptions) error {
 			request := &protocol.Request{Kind: protocol.KindReportArchive, Name: options.name, Upload: report.Encode()}
 			request.ID.Name = string(client.NewTimedID())
 			_, err := requester.Execute(ctx, request)
-			return err
+			return protocol.ConvertArchiveRefusal(err)
 		}
 	}
 	if _, err := sources.listSources(command.Context()); err != nil {

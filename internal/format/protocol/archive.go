@@ -1,6 +1,10 @@
 package protocol
 
-import "github.com/delvane/peerlog/internal/base/wire"
+import (
+	"strings"
+
+	"github.com/delvane/peerlog/internal/base/wire"
+)
 
 // The requests of version 4 that change the archives. Name is that of the archive.
 const (
@@ -10,6 +14,18 @@ const (
 	// KindReportArchive has an encoded ArchiveReport in Upload.
 	KindReportArchive
 )
+
+// ConvertArchiveRefusal returns CodeUnsupported if err is the answer of a node below version 4 to a request of an
+// archive, and otherwise err. Only the message tells, because that node may be behind one that forwards.
+func ConvertArchiveRefusal(err error) error {
+	if GetCode(err) != CodeInvalidArgument {
+		return err
+	}
+	if strings.Contains(err.Error(), "the unknown kind") || strings.Contains(err.Error(), "unknown message type") {
+		return Errorf(CodeUnsupported, "archives need protocol version 4; upgrade every voter, and the node of --node")
+	}
+	return err
+}
 
 // ArchiveReport says that an archive is durable through RaftIndex, or is empty if that is 0.
 type ArchiveReport struct {

@@ -90,7 +90,7 @@ func FollowLog(
 	if err == nil {
 		err = errors.New("the node has ended the stream of its log")
 	}
-	return err
+	return protocol.ConvertArchiveRefusal(err)
 }
 
 func passLogRecord(decoder *wire.Decoder, receiver LogReceiver) error {
