@@ -39,3 +39,8 @@ func (f gatewayForwarder) PassOn(ctx context.Context, request *protocol.Request,
 	}
 	f.Client.PassOn(ctx, request, done)
 }
+
+// IsInMinority asks both clients, because either may have had no request yet.
+func (f gatewayForwarder) IsInMinority() bool {
+	return f.Client.IsInMinority() || f.renewals.IsInMinority()
+}
