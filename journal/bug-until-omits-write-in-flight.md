@@ -5,9 +5,11 @@ Area: clients
 
 **Cause.** The read ended at the current log index. The leader sets a write's time before the commit, so a write with an earlier time could get a later index.
 
-**Fix.** The command first sends a write that changes nothing and needs no grant, the revocation of lease 0. Every leader answers it after the earlier batches.
-It waits up to 5 s for the leader's clock to reach the time, and says so if the time is further ahead. If that write fails and the time is within the last minute, the read fails.
+**Fix.** The command first renews lease 0, which never exists. Every leader refuses that only after the earlier batches have committed, and one of version 4 needs no grant and no entry for it.
+It waits up to 5 s for the leader's clock to reach the time, and says so if the time is further ahead. A time more than a minute ago needs neither.
 
-**Cost.** One write with no log index for each such read. A local read and one with `--max-staleness` may lag, as before.
+My first version revoked lease 0, which a member with no write grant may not do, so its read failed. I had trusted a comment, and tested only as an admin.
+
+**Cost.** One more round trip for each such read. A client that reaches no leader gets only a note, after up to 10 s, and so does a member with no write grant under an older leader. A local read and one with `--max-staleness` may lag, as before.
 
 **Tests.** `TestReadUntilATimeIncludesAWriteInFlight` and `TestReadUntilAFutureTimeWaitsOrSaysSo`.

@@ -21,21 +21,25 @@ const (
 // waitForWritesBefore returns once every write with a time before endTime has committed, or never will.
 // The leader sets that time before the commit, so the current log index alone may not cover such a write.
 func waitForWritesBefore(ctx context.Context, in *invocation, endTime time.Time) error {
-	isRecent := time.Since(endTime) < recentEndTimeAge
-	if isRecent {
-		if err := waitForLeaderTime(ctx, in, endTime); err != nil {
-			return err
-		}
+	if time.Since(endTime) >= recentEndTimeAge {
+		return nil
+	}
+	if err := waitForLeaderTime(ctx, in, endTime); err != nil {
+		return err
 	}
 	ctx, cancel := context.WithTimeout(ctx, barrierTimeout)
 	defer cancel()
-	// No lease has the ID 0, so this write needs no grant and changes nothing. The leader answers it after the commit of
-	// every earlier batch, also if it refuses it for a quota or for space.
-	err := in.client.RevokeLease(ctx, 0)
-	if !isRecent || err == nil || errors.Is(err, client.ErrLeaseNotFound) || errors.Is(err, client.ErrQuotaExceeded) {
+	_, err := in.client.RenewLease(ctx, 0) // see protocol.Request.IsBarrier
+	switch {
+	case err == nil || errors.Is(err, client.ErrLeaseNotFound):
 		return nil
+	case errors.Is(err, client.ErrPermissionDenied), errors.Is(err, client.ErrUnavailable):
+		// A leader below version 4 needs a write grant for this, and a client may reach only its own node.
+		in.command.PrintErrf("peerlog: cannot confirm that the writes before --until have committed: %v\n", err)
+		return nil
+	default:
+		return &exitError{exitFailure, fmt.Errorf("cannot confirm that the writes before --until have committed: %w", err)}
 	}
-	return &exitError{exitFailure, fmt.Errorf("cannot confirm that the writes before --until have committed: %w", err)}
 }
 
 func waitForLeaderTime(ctx context.Context, in *invocation, endTime time.Time) error {

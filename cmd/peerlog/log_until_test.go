@@ -20,6 +20,7 @@ func TestReadUntilATimeIncludesAWriteInFlight(t *testing.T) {
 	writer, err := client.Open(c.configPath)
 	require.NoError(t, err)
 	defer writer.Close()
+	auditor := c.addReader("auditor", "invoice/")
 	for attempt := range 5 {
 		_, err := writer.Append(t.Context(), "other", nil)
 		require.NoError(t, err)
@@ -39,7 +40,7 @@ func TestReadUntilATimeIncludesAWriteInFlight(t *testing.T) {
 		time.Sleep(30 * time.Millisecond)
 		boundary := time.Now().Format(time.RFC3339Nano)
 		var earlier, messages bytes.Buffer
-		reader := c.newCommand(t.Context(), "log", "read", topic, "--until", boundary)
+		reader := auditor.newCommand(t.Context(), "log", "read", topic, "--until", boundary)
 		reader.Stdout, reader.Stderr = &earlier, &messages
 		require.NoError(t, reader.Start())
 		time.Sleep(150 * time.Millisecond)
@@ -48,6 +49,7 @@ func TestReadUntilATimeIncludesAWriteInFlight(t *testing.T) {
 		}
 		require.NoError(t, <-appended)
 		require.NoError(t, reader.Wait(), "%s", &messages)
+		require.NotContains(t, messages.String(), "cannot confirm")
 		later, _ := c.run(0, "log", "read", topic, "--since", boundary)
 		require.Contains(t, earlier.String()+later, topic)
 	}

@@ -149,7 +149,7 @@ func (a *Access) Authorize(request *protocol.Request) error {
 		return a.checkAdmin()
 	case protocol.KindOpenSession, protocol.KindCloseSession, protocol.KindGrantLease, protocol.KindRenewLease, protocol.KindRevokeLease:
 		isWriter := func(member *membership.Member) bool { return member.IsAdmin() || len(member.Write) > 0 }
-		if denied := a.findDenied(isWriter); denied != nil {
+		if denied := a.findDenied(isWriter); denied != nil && !request.IsBarrier() {
 			return protocol.Errorf(protocol.CodePermissionDenied, "%s %q has no write grant", denied.Role, denied.Name)
 		}
 	}
