@@ -43,7 +43,7 @@ func MaxAttempts(attemptCount uint64, deadLetterPrefix string) ClaimOption {
 
 // Claim is a job that was moved from its queue to a key of a lease. If the lease ends while it has that key, the job
 // returns to the queue with the value that it had there. So a job may run twice, and its writes need [Claim.Guard].
-// A claim removes the job's own lease, such as that of [WithTTL], so a job that returns does not expire.
+// A job returns with no lease, except that one of [WithTTL] keeps its TTL, and does not return once that has passed.
 type Claim struct {
 	// KeyValue is the claimed key. Its CreateIndex is a fencing token.
 	KeyValue

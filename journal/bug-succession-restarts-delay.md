@@ -10,3 +10,5 @@ Area: locks
 **Cost.** A succession reads the keys of each lease. A key of `put --ttl` still gets one more TTL, as the manual says, because nothing tells its lease from one that is renewed.
 
 **Test.** `TestSuccessionKeepsTheRestOfADelay`.
+
+A lease that had ended on full disks, and whose jobs waited for space, also got its whole TTL, as an independent model tester found. `TestSuccessionKeepsAnEndedLeaseDue` shows that.

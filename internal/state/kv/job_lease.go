@@ -9,8 +9,8 @@ import (
 	"github.com/delvane/peerlog/internal/format/record"
 )
 
-// A job may have a lease of its own, such as that of a put with a TTL. A claim detaches the job from that lease, and
-// its record keeps the ID. The job returns with that lease, or not at all if it has ended.
+// A claim detaches its job from any lease. If that is the lease of a put with a TTL, the claim's record keeps the ID,
+// and the job returns with that lease, or not at all if it has ended. Any other job returns with no lease.
 //
 //	claim record: [0 | lease of the job] | key of the job | value of the job
 //
@@ -35,13 +35,18 @@ func readClaimRecord(decoder *wire.Decoder) (job record.KeyValue) {
 	return job
 }
 
+// markTTLKey gives the attachment of key a value, which says that the lease id is only the TTL of that key.
+func (lt *leaseTable) markTTLKey(id int64, key []byte) {
+	lt.putSystem(makeAttachmentKey(id, key), []byte{1})
+}
+
 // getLeaseToKeep returns the lease with which job, which is about to be claimed, must return, or 0.
 func (c *claimTable) getLeaseToKeep(job *record.KeyValue) (int64, error) {
 	if job.Lease == 0 || c.ClusterVersion() < version.V4 {
 		return 0, nil
 	}
-	// The lease of a claimed key is that of a worker, whose end must not lose the job.
-	if isClaimedKey, err := hasClaim(c.overlay, job.Lease, job.Key); isClaimedKey || err != nil {
+	attachment, _, err := c.overlay.Get(makeAttachmentKey(job.Lease, job.Key), systemQuery)
+	if len(attachment.Value) == 0 {
 		return 0, err
 	}
 	return job.Lease, nil
@@ -62,6 +67,9 @@ func (c *claimTable) attachReturningJob(job *record.KeyValue, claimID int64) (ma
 	}
 	if err == nil {
 		err = c.leases.moveAttachment(job.Key, 0, job.Lease, nil)
+	}
+	if err == nil {
+		c.leases.markTTLKey(job.Lease, job.Key)
 	}
 	if protocol.GetCode(err) == protocol.CodeTooLarge {
 		job.Lease, err = 0, nil

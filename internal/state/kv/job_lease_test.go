@@ -12,23 +12,33 @@ import (
 	"github.com/delvane/peerlog/internal/storage/store"
 )
 
-func (f *fixture) putJobWithLease(key string, id int64, ttl time.Duration) {
-	f.mustEvaluate(&protocol.Request{Kind: protocol.KindGrantLease, Lease: id, TTL: ttl})
-	f.mustEvaluate(makeTxn(makeLeasedPut(key, id)))
+func (f *fixture) putJobWithTTL(key string, ttl time.Duration) (id int64) {
+	request := makeTxn(makeLeasedPut(key, protocol.MinRandomLeaseID))
+	request.Lease, request.TTL = protocol.MinRandomLeaseID, ttl
+	return f.mustEvaluate(request).Lease.ID
+}
+
+func TestJobOnAnOrdinaryLeaseReturnsWithoutIt(t *testing.T) {
+	f := newFixture(t)
+	f.mustEvaluate(&protocol.Request{Kind: protocol.KindGrantLease, Lease: 5, TTL: time.Second})
+	f.mustEvaluate(makeTxn(makeLeasedPut("job/1", 5)))
+	f.claimJob(7, time.Minute)
+	f.advanceClock(time.Hour)
+	require.Zero(t, f.getKeyValue("job/1").Lease)
 }
 
 func TestReturnedJobKeepsItsLease(t *testing.T) {
 	f := newFixture(t)
-	f.putJobWithLease("job/1", 5, time.Hour)
+	id := f.putJobWithTTL("job/1", time.Hour)
 	require.Equal(t, "run/1", f.claimJob(7, time.Second))
 	f.advanceClock(time.Minute)
-	require.EqualValues(t, 5, f.getKeyValue("job/1").Lease)
+	require.Equal(t, id, f.getKeyValue("job/1").Lease)
 
 	claim := f.mustEvaluate(makeClaim("job/", "run/", 7, time.Second)).Txn.Results[0]
 	require.EqualValues(t, 2, claim.Count)
 	f.mustEvaluate(makeRetry("run/1", claim.KeyValues[0].CreateIndex, time.Minute))
 	f.advanceClock(3 * time.Minute)
-	require.EqualValues(t, 5, f.getKeyValue("job/1").Lease)
+	require.Equal(t, id, f.getKeyValue("job/1").Lease)
 
 	f.advanceClock(2 * time.Hour)
 	require.Empty(t, f.listKeys(store.SpaceUser))
@@ -37,10 +47,9 @@ func TestReturnedJobKeepsItsLease(t *testing.T) {
 
 func TestJobWhoseLeaseHasEndedDoesNotReturn(t *testing.T) {
 	f := newFixture(t)
-	f.putJobWithLease("job/1", 5, time.Second)
+	f.putJobWithTTL("job/1", time.Second)
 	require.Equal(t, "run/1", f.claimJob(7, time.Hour))
-	f.putJobWithLease("job/2", 6, time.Hour)
-	require.Equal(t, "run/2", f.claimJob(6, 0))
+	require.Equal(t, "run/2", f.claimJob(f.putJobWithTTL("job/2", time.Hour), 0))
 	f.advanceClock(time.Minute)
 	require.Equal(t, []string{"run/1", "run/2"}, f.listKeys(store.SpaceUser), "a claim outlasts the TTL of its job")
 	f.advanceClock(2 * time.Hour)
@@ -50,7 +59,7 @@ func TestJobWhoseLeaseHasEndedDoesNotReturn(t *testing.T) {
 
 func TestPutOfAReturnedJobWithALeaseResetsItsAttempts(t *testing.T) {
 	f := newFixture(t)
-	f.putJobWithLease("job/1", 5, time.Hour)
+	f.putJobWithTTL("job/1", time.Hour)
 	f.claimJob(7, time.Second)
 	f.advanceClock(time.Minute)
 	f.mustEvaluate(makeTxn(makePut("job/1", "newer")))
@@ -68,17 +77,16 @@ func TestClaimOfAClaimedKeyKeepsNoLease(t *testing.T) {
 
 func TestJobKeepsNoLeaseBelowVersion4(t *testing.T) {
 	f := newFixtureAtVersion(t, version.V3)
-	f.putJobWithLease("job/1", 5, time.Hour)
+	f.putJobWithTTL("job/1", time.Hour)
 	f.claimJob(7, time.Second)
 	f.advanceClock(time.Minute)
 	require.Zero(t, f.getKeyValue("job/1").Lease, "a leader of version 3 cannot decode that record")
 }
 
 func TestRestoreChangesAReturnedJobWithALeaseOnce(t *testing.T) {
-	const workerID, producerID = protocol.MinRandomLeaseID + 1, protocol.MinRandomLeaseID + 2
+	const workerID = protocol.MinRandomLeaseID + 1
 	f := newFixture(t)
-	f.putJobWithLease("job/1", 5, time.Hour)
-	f.putJobWithLease("job/2", producerID, time.Hour)
+	id, producerID := f.putJobWithTTL("job/1", time.Hour), f.putJobWithTTL("job/2", time.Hour)
 	f.claimJob(workerID, time.Hour)
 	f.claimJob(workerID, 0)
 	for _, id := range []int64{workerID, producerID} { // a restore ends the lease of a lock
@@ -93,5 +101,5 @@ func TestRestoreChangesAReturnedJobWithALeaseOnce(t *testing.T) {
 	}
 	require.Equal(t, []int{1, 0}, []int{changeCounts["job/1"], changeCounts["job/2"]})
 	f.restore(ListRestoreChanges, f.replica.Members())
-	require.EqualValues(t, 5, f.getKeyValue("job/1").Lease)
+	require.Equal(t, id, f.getKeyValue("job/1").Lease)
 }

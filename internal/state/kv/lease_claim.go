@@ -30,8 +30,8 @@ func makeLatestClaimKey(jobKey []byte) []byte { return makeClaimKey(0, jobKey) }
 func getReturnBytes(key, value []byte) uint64 {
 	job := readClaimRecord(wire.NewDecoder(value))
 	byteCount := len(value) + len(key) + len(job.Key) + 2*taggedKeyBytes + 3*keyValueOverhead
-	if job.Lease != 0 { // its attachment and its lease
-		byteCount += len(job.Key) + taggedKeyBytes + maxLeaseRecordBytes + 2*keyValueOverhead
+	if job.Lease != 0 { // its attachment, the mark of that, and its lease
+		byteCount += 2*(len(job.Key)+taggedKeyBytes) + maxLeaseRecordBytes + 3*keyValueOverhead
 	}
 	return uint64(byteCount)
 }

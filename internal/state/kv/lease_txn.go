@@ -29,9 +29,12 @@ func (t *txnExecution) runRequest(request *protocol.Request) (*protocol.Response
 	}
 	if t.logIndex == t.baseIndex {
 		t.evaluator.rollBack(start)
-	} else {
-		response.Lease = granted
+		return response, nil
 	}
+	if choosesLease {
+		t.evaluator.leases.markTTLKey(granted.ID, request.Txn.Then[0].Key)
+	}
+	response.Lease = granted
 	return response, nil
 }
 

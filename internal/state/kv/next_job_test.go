@@ -92,3 +92,16 @@ func TestSuccessionKeepsTheRestOfADelay(t *testing.T) {
 	f.advanceClock(61 * time.Minute)
 	require.Equal(t, "due", f.getValue("job/1"))
 }
+
+func TestSuccessionKeepsAnEndedLeaseDue(t *testing.T) {
+	f := newFixture(t)
+	f.mustEvaluate(makeTxn(makePut("job/1", "work")))
+	f.claimJob(7, time.Hour)
+	f.evaluator.RefuseBelow(PriorityControl, protocol.Errorf(protocol.CodeQuotaExceeded, "no space"))
+	f.mustEvaluate(&protocol.Request{Kind: protocol.KindRevokeLease, Lease: 7})
+	f.commit()
+	require.Empty(t, f.getValue("job/1"))
+	f.restore(newSuccession(time.Minute), f.replica.Members())
+	f.advanceClock(time.Second)
+	require.Equal(t, "work", f.getValue("job/1"))
+}

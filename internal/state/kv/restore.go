@@ -56,7 +56,7 @@ func ListSuccessionChanges(
 		if err != nil {
 			return nil, err
 		}
-		if isDelay { // nobody renews it
+		if isDelay || restored.hasEnded() { // nobody renews it
 			continue
 		}
 		e.cancelExpiry(makeLeaseKey(restored.id), restored.deadline)
