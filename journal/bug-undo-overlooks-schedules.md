@@ -13,3 +13,6 @@ A caller that cannot read those keys is refused if a job has arrived within the 
 **Cost.** One more read of the selected log. A member that cannot read its queue's claims now needs `--skip-changed` after a job has returned.
 
 **Tests.** `TestUndoOfOneWriterRemovesItsScheduledJobs`, `TestUndoRevertsAScheduleDuringAndAfterItsDelay` and `TestUndoNamesTheDelaysThatItCannotRead`.
+
+**Two fixes met.** Once [a returned job could be queued beside a delay](bug-schedule-drops-claimed-job.md), `undo` kept a mistaken schedule, put the older job over the newer one, or cancelled the delay, as an independent model tester found.
+It now leaves a key that only the cluster has put, and refuses a put that would cancel or replace a delayed job outside the selection. `TestUndoLosesNoJobThatWasScheduledDuringAClaim` shows that.

@@ -108,3 +108,26 @@ func TestUndoNamesTheDelaysThatItCannotRead(t *testing.T) {
 	endDelay(t, opened, "job/due")
 	worker.requireFailure(exitNotApplied, `"job/due" has entered its queue`, undo...)
 }
+
+func TestUndoLosesNoJobThatWasScheduledDuringAClaim(t *testing.T) {
+	c, opened := startWithShortHistory(t)
+	undo := []string{"undo", "--prefix", "job/", "--from-index"}
+	claim := claimJob(t, opened)
+	schedule := scheduleJob(t, opened, claim.JobKey)
+	firstIndex := commitOperations(t, opened, client.OpPut("other", nil))
+	require.NoError(t, claim.GetLease().Revoke(t.Context()))
+	c.requireFailure(exitNotApplied, "may have replaced a claimed job", append(undo, schedule)...)
+
+	endDelay(t, opened, claim.JobKey)
+	c.requireOutput("reverted 0, skipped 0\n", append(undo, firstIndex)...)
+	c.requireOutput("original\n", "get", claim.JobKey)
+
+	claim, err := opened.Claim(t.Context(), "job/", "running/", time.Hour)
+	require.NoError(t, err)
+	scheduleJob(t, opened, claim.JobKey)
+	require.NoError(t, claim.GetLease().Revoke(t.Context()))
+	deletion := commitOperations(t, opened, client.OpDelete(claim.JobKey))
+	c.requireFailure(exitNotApplied, "a later write has changed", append(undo, deletion)...)
+	endDelay(t, opened, claim.JobKey)
+	c.requireFailure(exitNotApplied, "a later write has changed", append(undo, deletion)...)
+}

@@ -33,6 +33,12 @@ func (d *delay) isSchedule() bool { return d.first.Type == client.EventPut && d.
 // delayTable has the delays with a selected change, by the key of their job and in the order of the log.
 type delayTable map[string][]*delay
 
+// delayEnd is the delete of a holder.
+type delayEnd struct {
+	holderKey string
+	logIndex  uint64
+}
+
 // listHolderRanges returns the readable parts of s.HolderKeys, and whether they are all of it.
 func (s *Selection) listHolderRanges() (ranges []client.Range, isComplete bool) {
 	if len(s.HolderKeys.Key) == 0 {
@@ -66,6 +72,9 @@ func (p *Plan) readDelays(
 		current := running[event.Key]
 		if current == nil {
 			isPlainKey := event.Type == client.EventPut && event.Lease == 0
+			if !isSelected && event.Type == client.EventDelete {
+				p.otherDelayEnds[delayEnd{holderKey: event.Key, logIndex: event.ModIndex}] = true
+			}
 			if !isSelected || isPlainKey {
 				continue
 			}
@@ -89,10 +98,17 @@ func (p *Plan) readDelays(
 func (p *Plan) addArrival(event *client.Event) bool {
 	delays := p.delays[event.Key]
 	index := slices.IndexFunc(delays, func(ended *delay) bool { return ended.endIndex == event.ModIndex })
-	if index < 0 || event.Type != client.EventPut || event.Writer != client.ClusterWriter {
+	if event.Type != client.EventPut || event.Writer != client.ClusterWriter {
 		return false
 	}
 	step := p.steps[event.Key]
+	if index < 0 {
+		end := delayEnd{holderKey: protocol.DelayedJobPrefix + event.Key, logIndex: event.ModIndex}
+		if step != nil && p.otherDelayEnds[end] { // the step must not replace that job
+			step.IsChangedLater = true
+		}
+		return false
+	}
 	if step == nil {
 		step = &Step{Key: event.Key, firstIndex: event.ModIndex, delay: delays[index]}
 		p.steps[event.Key] = step
@@ -110,7 +126,8 @@ func (p *Plan) addHolderSteps() {
 			switch {
 			case p.steps[selected.first.Key] != nil: // the selection names the holder itself
 			case selected.endIndex == 0:
-				if jobStep == nil || isCreated(jobStep) { // otherwise the put of jobStep ends the delay
+				// Otherwise the put of jobStep ends the delay.
+				if jobStep == nil || isCreated(jobStep) || jobStep.hasOnlyReturned() {
 					p.steps[selected.first.Key] = &Step{
 						Key: selected.first.Key, IsChangedLater: selected.isChangedLater,
 						firstIndex: selected.first.ModIndex, modIndex: selected.modIndex, delay: selected,
@@ -123,6 +140,28 @@ func (p *Plan) addHolderSteps() {
 			}
 		}
 	}
+}
+
+// markOtherDelays marks each step whose put would cancel a delayed job that the selection has not scheduled.
+func (p *Plan) markOtherDelays(ctx context.Context, c *client.Client) error {
+	if len(p.steps) == 0 {
+		return nil
+	}
+	for _, holders := range p.holderRanges {
+		for holder, err := range c.Scan(ctx, holders, client.KeysOnly()) {
+			if err != nil {
+				return err
+			}
+			jobKey := strings.TrimPrefix(holder.Key, protocol.DelayedJobPrefix)
+			isSelected := slices.ContainsFunc(p.delays[jobKey], func(selected *delay) bool {
+				return selected.endIndex == 0 && selected.isSchedule()
+			})
+			if step := p.steps[jobKey]; step != nil && !isCreated(step) && holder.Lease != 0 && !isSelected {
+				step.IsChangedLater = true // by the end of that delay
+			}
+		}
+	}
+	return nil
 }
 
 // resolveDelays gives each step that begins with a change of a holder the job from before that change.

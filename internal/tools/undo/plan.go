@@ -84,6 +84,9 @@ type Step struct {
 // isCreated reports whether the key of step did not exist before the selection.
 func isCreated(step *Step) bool { return step.Earlier == nil && !step.IsUnresolved }
 
+// hasOnlyReturned reports whether the one selected change of the key is the cluster's put of an existing job.
+func (s *Step) hasOnlyReturned() bool { return s.isReturned && s.Earlier.ModIndex == s.modIndex }
+
 // IsNoOp reports whether the key is absent, and stays so because the lease of Earlier has ended.
 func (s *Step) IsNoOp() bool { return s.HasLostLease && s.modIndex == 0 }
 
@@ -103,6 +106,9 @@ type Plan struct {
 	HasUnreadableDelays bool
 
 	delays delayTable
+	// otherDelayEnds has the ends of the delays with no selected change.
+	otherDelayEnds map[delayEnd]bool
+	holderRanges   []client.Range // that the caller can read
 }
 
 // NewPlan reads the log, and changes nothing.
@@ -114,7 +120,7 @@ func NewPlan(ctx context.Context, c *client.Client, selection Selection) (*Plan,
 	if index := max(selection.FirstIndex, selection.LastIndex); index > currentIndex {
 		return nil, fmt.Errorf("%w: %d is above the current index %d", client.ErrFutureIndex, index, currentIndex)
 	}
-	p := &Plan{steps: map[string]*Step{}, delays: delayTable{}}
+	p := &Plan{steps: map[string]*Step{}, delays: delayTable{}, otherDelayEnds: map[delayEnd]bool{}}
 	if err := p.readChanges(ctx, c, selection, currentIndex); err != nil {
 		return nil, err
 	}
@@ -153,6 +159,9 @@ func NewPlan(ctx context.Context, c *client.Client, selection Selection) (*Plan,
 	})
 	for _, step := range p.steps {
 		step.selectionIndex = p.FirstIndex
+	}
+	if err := p.markOtherDelays(ctx, c); err != nil {
+		return nil, err
 	}
 	return p, nil
 }
@@ -193,6 +202,7 @@ func (p *Plan) readChanges(ctx context.Context, c *client.Client, selection Sele
 		p.HasUnreadableDelays = p.HasUnreadableDelays || !isHeld
 		return !isHeld
 	})
+	p.holderRanges = holderRanges
 	startIndex, err := findFirstIndex(ctx, c, selection, holderRanges, currentIndex)
 	if startIndex == 0 {
 		return err
@@ -231,7 +241,8 @@ func (p *Plan) addChange(event *client.Event) {
 		}
 		return
 	}
-	if step == nil && event.Type == client.EventPut && event.Writer == client.ClusterWriter {
+	isUnchanged := step == nil || step.hasOnlyReturned()
+	if isUnchanged && event.Type == client.EventPut && event.Writer == client.ClusterWriter {
 		// A job that has returned from a claim or from an earlier delay existed before the selection.
 		p.steps[event.Key] = &Step{
 			Key: event.Key, Earlier: cloneKeyValue(&event.KeyValue), isReturned: true,
