@@ -587,6 +587,7 @@ An entry describes the code of its time, and names any later entry that has repl
 ### Backup, restore and undo
 
 - [The archive's reader and `undo` stopped at a succession that had lost no write](bug-archive-and-undo-stop-at-lossless-jump.md)
+- [Voters below version 4 gave the archive's commands an unclear error](bug-archive-error-on-older-voters.md)
 - [One archive took the backups of two successors](bug-archive-mixes-two-successors.md)
 - [`archive --node` retried for ever on a follower without the oldest entries](bug-archiver-stuck-on-follower.md)
 - [The archiver wrote below an absent mount](bug-archiver-writes-below-absent-mount.md)
