@@ -9,3 +9,6 @@ The write stays listed. A sequence ID, or no ID, is not affected. `TestKnownIssu
 
 **A second restore of one backup rejects the writes that were queued for the first.** Their signatures name a cluster of which the backup knows nothing. The leaf knows that it has never uploaded them, but it is not trusted:
 a stolen leaf could then replay the writes of any cluster with the same keys. A fix needs the operator to name the first restored cluster. The writes stay listed.
+
+Two more designs were considered, and not built. A client could mark a UUID that it has just created as a first attempt, but its direct retry may apply and be forgotten before that upload arrives.
+The ID of a restored cluster could name its origin, so that a sibling recognizes it. But it has only 32 free bits, which keep two restores apart, and a stolen leaf could then replay the writes of a test restore in the real one.
