@@ -306,13 +306,20 @@ func (l *Lease) getAge() time.Duration {
 	return suspend.Since(l.renewedAt)
 }
 
+// needsRenewals stays true while Unlock waits for the release of the lease's only lock. If the lease expired first,
+// as behind a backlog of writes, Unlock would report the lock as lost.
+func (l *Lease) needsRenewals() bool {
+	_ = l.Err() // checks the clocks
+	return l.ctx.Err() == nil && !isClosed(l.revocation.requested)
+}
+
 func (l *Lease) renewUntilDone() {
 	results := make(chan error, 1)
 	var sentAt time.Time
 	isRenewing := false
 	timer := time.NewTimer(0)
 	defer timer.Stop()
-	for l.Err() == nil {
+	for l.needsRenewals() {
 		age := l.getAge()
 		delay := min(l.getSafeLifetime()-age, leaseCheckInterval)
 		if untilDue := max(l.ttl/3-age, renewRetryInterval-time.Since(sentAt)); !isRenewing && untilDue > 0 {

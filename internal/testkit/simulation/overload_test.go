@@ -264,3 +264,25 @@ func TestBacklogGrowsForAQuarterOfTheTimeoutBeforeWritesAreRefused(t *testing.T)
 		assert.Empty(t, overload.otherErrors)
 	})
 }
+
+func TestUnlockBehindABacklogLongerThanTheTTLSucceeds(t *testing.T) {
+	runWithLimitedUplinks(t, func(t *testing.T, c *cluster) {
+		loop := c.newOpenLoop("truck", "B")
+		held, err := loop.sender.Lock(t.Context(), "dock", 2*time.Second)
+		require.NoError(t, err)
+		var writers sync.WaitGroup
+		defer writers.Wait()
+		for range 8 * overloadCapacity {
+			value := loop.newValue(overloadValueBytes)
+			writers.Go(func() {
+				_, err := loop.sender.Put(t.Context(), "position", value)
+				assert.NoError(t, err)
+			})
+		}
+		time.Sleep(time.Second)
+		require.NoError(t, held.Err())
+		startTime := time.Now()
+		require.NoError(t, held.Unlock(t.Context()))
+		require.Greater(t, time.Since(startTime), 2*held.GetLease().TTL())
+	})
+}
