@@ -1,6 +1,7 @@
 package kv
 
 import (
+	"bytes"
 	"crypto/sha256"
 	"math"
 	"slices"
@@ -8,6 +9,7 @@ import (
 
 	"github.com/delvane/peerlog/internal/base/identity"
 	"github.com/delvane/peerlog/internal/base/wire"
+	"github.com/delvane/peerlog/internal/format/consumergroup"
 	"github.com/delvane/peerlog/internal/format/protocol"
 )
 
@@ -123,7 +125,7 @@ func (lt *leaseTable) raiseLockTTL(longestTTL time.Duration, holder *lease) (tim
 
 // listLockLeases appends the lease of each put in txn that may take a lock: a leased put of a key that a compare of
 // txn or enclosing covers, or of a contender's key. It ignores the result of the compares, because clientv3 adopts an
-// existing key if they fail.
+// existing key if they fail. A partition of a consumer group is no lock: each commit of its owner is guarded.
 func listLockLeases(ids []int64, txn *protocol.Txn, enclosing []protocol.Compare) []int64 {
 	for _, branch := range [...][]protocol.Operation{txn.Then, txn.Else} {
 		for index := range branch {
@@ -133,6 +135,7 @@ func listLockLeases(ids []int64, txn *protocol.Txn, enclosing []protocol.Compare
 			case operation.Kind == protocol.OperationTxn:
 				ids = listLockLeases(ids, operation.Txn, slices.Concat(enclosing, txn.Compares))
 			case operation.Kind != protocol.OperationPut || operation.Lease == 0 || slices.Contains(ids, operation.Lease):
+			case bytes.HasPrefix(operation.Key, []byte(consumergroup.RootPrefix)):
 			case slices.ContainsFunc(txn.Compares, coversKey), slices.ContainsFunc(enclosing, coversKey),
 				isGeneratedContenderKey(operation.Key, operation.Lease):
 				ids = append(ids, operation.Lease)

@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/delvane/peerlog/internal/format/consumergroup"
 	"github.com/delvane/peerlog/internal/format/protocol"
 )
 
@@ -35,4 +36,13 @@ func TestLeaseOfATTLPutIsNoPartOfItsRequest(t *testing.T) {
 	require.Equal(t, first.Lease.ID, f.getKeyValue("first").Lease)
 	require.Equal(t, second.Lease.ID, f.getKeyValue("second").Lease)
 	require.NotEqual(t, first.Lease.ID, second.Lease.ID)
+}
+
+func TestEmbargoDelaysNoLongTTLPutAndNoConsumerGroup(t *testing.T) {
+	f := newFixture(t)
+	f.restore(newSuccession(time.Minute), f.replica.Members())
+	f.requireEmbargo(makeTTLPut("gate", 1, 5*time.Minute))
+	require.True(t, f.mustEvaluate(makeTTLPut("marker", 2, 24*time.Hour)).Txn.Succeeded)
+	ownerKey := consumergroup.MakePrefix("billing", consumergroup.KindOwner) + "/0"
+	require.True(t, f.mustEvaluate(makeLockAttempt(ownerKey, f.grantWithTTL(10*time.Second))).Txn.Succeeded)
 }
