@@ -282,6 +282,9 @@ func takeSurvey(
 			return nil, err
 		}
 		defer file.Close()
+		if info, err := file.Stat(); err != nil || !info.Mode().IsRegular() {
+			return nil, cmp.Or(err, newUsageError("--from reads %s twice, so it must be a regular file", options.backupPath))
+		}
 		summary, err := backup.Verify(progress.trackFile("verifying", file))
 		if err != nil {
 			return nil, fmt.Errorf("%s: %w", options.backupPath, err)

@@ -172,11 +172,11 @@ func restoreCluster(ctx context.Context, options *restoreOptions, progress *prog
 	if err := disk.CreateDirectory(vfs.Default, filepath.Dir(destination)); err != nil {
 		return result, err
 	}
-	workDirectory, err := os.MkdirTemp(filepath.Dir(destination), filepath.Base(destination)+".*"+disk.TemporarySuffix)
+	workDirectory, removeWorkDirectory, err := createWorkDirectory(destination)
 	if err != nil {
 		return result, err
 	}
-	defer os.RemoveAll(workDirectory)
+	defer removeWorkDirectory()
 	source, err := backup.OpenReplica(vfs.Default, filepath.Join(workDirectory, "log"), filepath.Join(workDirectory, "state"))
 	if err != nil {
 		return result, err

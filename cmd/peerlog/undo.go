@@ -310,11 +310,11 @@ func resolveFromBackup(ctx context.Context, in *invocation, plan *undo.Plan, pat
 		return err
 	}
 	defer file.Close()
-	directory, err := os.MkdirTemp(filepath.Dir(path), filepath.Base(path)+".*.tmp")
+	directory, removeDirectory, err := createWorkDirectory(path)
 	if err != nil {
 		return err
 	}
-	defer os.RemoveAll(directory)
+	defer removeDirectory()
 	replica, err := backup.OpenReplica(vfs.Default, filepath.Join(directory, "log"), filepath.Join(directory, "state"))
 	if err != nil {
 		return err
