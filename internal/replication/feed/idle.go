@@ -31,6 +31,9 @@ const (
 	maxMeteredBackoff = 1024
 	// maxStaleMeteredBackoff keeps two searches from a stale upstream within meteredPollInterval.
 	maxStaleMeteredBackoff = 64
+	// On a fallback, the factor of a metered leaf grows by 1 in each meteredFallbackStep. So it returns to a feed server
+	// within a tenth of the outage, and a long outage costs few searches.
+	meteredFallbackStep = 45 * time.Second
 )
 
 // idleTracker decides whether a node is idle, and when it polls. It does no I/O.
@@ -170,11 +173,14 @@ func (t *idleTracker) advance(now time.Time, isFlowing bool) idleStep {
 	return idleStep{isIdle: true, delay: t.nextPollTime.Sub(now)}
 }
 
-// getMaxBackoff returns the limit of the factor between two searches for a better upstream than one of cost.
-func (t *idleTracker) getMaxBackoff(cost int, isFallback bool) time.Duration {
+// getMaxBackoff returns the limit of the factor between two searches for a better upstream than one of cost, which has
+// fed the node for age.
+func (t *idleTracker) getMaxBackoff(cost int, isFallback bool, age time.Duration) time.Duration {
 	switch isIdle := t.getPollInterval() > 0; {
 	case cost >= costStale && isIdle && t.isMetered:
 		return maxStaleMeteredBackoff
+	case isFallback && t.isMetered:
+		return min(max(age/meteredFallbackStep, maxFallbackBackoff), maxMeteredBackoff)
 	case isFallback:
 		return maxFallbackBackoff
 	case isIdle && t.isMetered:

@@ -107,16 +107,29 @@ func TestIdleLeafLeavesAStaleUpstreamAfterALongOutage(t *testing.T) {
 }
 
 func TestMeteredLeafReturnsToAFeedServerAfterALongOutage(t *testing.T) {
-	runTest(t, func(t *testing.T, c *testCluster) {
-		c.addNodes(2, voter)
-		server, truck := c.addFeedServers(1)[0], c.addNode(leaf, "", "own/")
-		truck.isMetered = true
-		c.start(server)
-		c.checkConverges(time.Minute, truck)
-		time.Sleep(10 * time.Minute)
-		server.start()
-		c.waitUntil(20*time.Second, "the leaf is on the feed server", func() bool { return truck.findUpstream() == server })
-	})
+	for outage, timeout := range map[time.Duration]time.Duration{
+		3 * time.Minute: 20 * time.Second, 20 * time.Minute: 125 * time.Second,
+	} {
+		t.Run(outage.String(), func(t *testing.T) {
+			if outage > 3*time.Minute {
+				skipUnderRace(t)
+			}
+			runTest(t, func(t *testing.T, c *testCluster) {
+				c.addNodes(2, voter)
+				server, truck := c.addFeedServers(1)[0], c.addNode(leaf, "", "own/")
+				truck.isMetered = true
+				c.start(server)
+				c.checkConverges(time.Minute, truck)
+				host := c.network.Host(truck.host)
+				time.Sleep(outage / 2)
+				dialCount := host.GetDialCount()
+				time.Sleep(outage / 2)
+				require.Less(t, host.GetDialCount()-dialCount, 50) // two for each search, at the shortest delays
+				server.start()
+				c.waitUntil(timeout, "the leaf is on the feed server", func() bool { return truck.findUpstream() == server })
+			})
+		})
+	}
 }
 
 func TestLeafGivesUpItsStagedSnapshotToLeaveAStaleUpstream(t *testing.T) {

@@ -226,6 +226,7 @@ func (s *subscription) isUpstreamTooSlow() bool {
 func (s *subscription) findSuccessor(ctx context.Context) *attachment {
 	var due <-chan time.Time
 	var previousDelay, backoff time.Duration
+	startTime := time.Now()
 	for {
 		limit, delay := getImprovementPolicy(int(s.currentCost.Load()))
 		if s.receiver.idle.isMetered && limit < costFallback-1 { // the handshakes of a search cost more than it gains
@@ -245,8 +246,8 @@ func (s *subscription) findSuccessor(ctx context.Context) *attachment {
 					return successor
 				}
 			}
-			maxBackoff := s.receiver.idle.getMaxBackoff(int(s.currentCost.Load()), s.receiver.isFallback(s.getKey()))
-			due, backoff = nil, min(2*backoff, maxBackoff)
+			cost, isFallback := int(s.currentCost.Load()), s.receiver.isFallback(s.getKey())
+			due, backoff = nil, min(2*backoff, s.receiver.idle.getMaxBackoff(cost, isFallback, time.Since(startTime)))
 		case <-s.silence.C:
 			// Waiting for heartbeatTimeout would leave no time to search within the 3 s that a child has to resume.
 			if !s.stream.IsStalled() {
