@@ -143,8 +143,7 @@ func TestOverloadIsServedAfterAChange(t *testing.T) {
 				senders.Wait()
 				summary := summarizeWrites(start, start+checkedTime, loops...)
 				c.logf("%v", summary)
-				// A window that stays at its minimum serves a tenth.
-				assert.GreaterOrEqual(t, float64(len(summary.served)), 0.5*downlinkCapacity*checkedTime.Seconds())
+				assert.GreaterOrEqual(t, float64(len(summary.served)), 0.7*downlinkCapacity*checkedTime.Seconds())
 				assert.Empty(t, summary.otherErrors)
 			})
 		})

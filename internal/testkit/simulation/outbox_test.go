@@ -143,7 +143,7 @@ func TestOfflineWritesSurviveRebootsAndKeepTheirTime(t *testing.T) {
 func TestUploadsApplyOnceAcrossFailuresOfEveryHop(t *testing.T) {
 	runTruckScript(t, func(t *testing.T, k *truck) {
 		random := k.newRandom()
-		for round := range 6 {
+		for round := range 12 {
 			heal := k.goOffline()
 			var txns []client.Txn
 			for range 200 {
