@@ -90,7 +90,9 @@ func (f *Fault) copyFollowerForRestore() {
 	backup.Invoke = getTime()
 	node.killProcess()
 	backup.Complete, backup.Outcome = getTime(), outcomeSuccess
-	routerNamespace.runScript("cp -a --sparse=always %s/disk/data %s", node.directory, backup.Path)
+	// restore compares the log with the marker, which advances once the node runs again.
+	routerNamespace.runScript("cp -a --sparse=always %s/disk/data %s; [ ! -e %[3]s ] || cp -a %[3]s %[2]s.marker",
+		node.directory, backup.Path, node.getMarkerPath())
 	node.startProcess()
 	f.recorder.updateHistory(func(h *History) { h.Backups = append(h.Backups, backup) })
 }

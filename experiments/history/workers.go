@@ -136,9 +136,9 @@ func consumeInput(ctx context.Context, api *client.Client, consumer Consumer) Wo
 	keys, start := client.Prefix(inputPrefix), client.FromIndex(consumer.FromIndex)
 	if consumer.IsGroup {
 		group := client.Group{Name: consumer.Name, PartitionCount: 6, KeySegmentCount: 3, TTL: workerTTL}
-		err = api.ConsumeGroup(ctx, group, keys, handle, start)
+		err = api.ConsumeGroup(ctx, group, keys, handle, start, client.WithBatchedCommits())
 	} else {
-		err = api.ConsumeLog(ctx, "app/cursor/"+consumer.Name, keys, handle, start)
+		err = api.ConsumeLog(ctx, "app/cursor/"+consumer.Name, keys, handle, start, client.WithBatchedCommits())
 	}
 	firstEvent.Do(func() {})
 	message := WorkerMessage{ExitError: fmt.Sprint(err), IsCompacted: errors.Is(err, client.ErrCompacted)}

@@ -181,7 +181,7 @@ func (c *Cluster) restoreBackup(history *History, backup *Backup) error {
 			return exec.Command(c.options.Binary, append(arguments, "--from", backup.Path)...)
 		}
 		command := exec.Command(c.options.Binary, append(arguments, "--from-node", backup.NodeConfig)...)
-		command.Env = append(os.Environ(), "PEERLOG_DATA_DIR="+backup.Path)
+		command.Env = append(os.Environ(), "PEERLOG_DATA_DIR="+backup.Path, "PEERLOG_MARKER_FILE="+backup.Path+".marker")
 		return command
 	}
 	output, err := newRestoreCommand("restore", "--keep-backup-members", "--dir", directory+"/same").CombinedOutput()
