@@ -30,8 +30,6 @@ type Gateway struct {
 	IsRequired bool
 	// Key is zero if the node is not known yet.
 	Key identity.Key
-	// MayAskVoters lets the client ask the voters whether it is in a minority while the node does not respond.
-	MayAskVoters bool
 }
 
 type gatewayStream struct {
@@ -83,7 +81,7 @@ func (g *gatewayTracker) refreshLocked() {
 	}
 	g.current = latest
 	for _, stream := range g.streams {
-		if stream.gateway.Key != latest.Key || stream.gateway.IsRequired != latest.IsRequired {
+		if stream.gateway != latest {
 			stream.close(errGatewayUnused)
 		}
 	}

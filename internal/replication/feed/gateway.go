@@ -26,8 +26,7 @@ func (s *Subscriber) GetGateway() rpc.Gateway {
 		})
 		return rpc.Gateway{IsRequired: isRequired}
 	case mayBeGateway(upstream):
-		// The handshakes would overload the voters of a large fleet, and are expensive for a metered leaf.
-		return rpc.Gateway{IsRequired: true, Key: upstream, MayAskVoters: !r.fleetShare.isLarge() && !r.idle.isMetered}
+		return rpc.Gateway{IsRequired: true, Key: upstream}
 	default:
 		return rpc.Gateway{}
 	}

@@ -126,23 +126,6 @@ func TestLeafWithAGatewayInAMinorityRefusesWithinASecond(t *testing.T) {
 	})
 }
 
-func TestLeafInAMinorityWithoutItsGatewayRefusesWithinASecond(t *testing.T) {
-	for _, delay := range []time.Duration{200 * time.Millisecond, 2 * time.Second} {
-		t.Run(delay.String(), func(t *testing.T) {
-			runWithGateways(t, func(s *gatewayScript) {
-				voters := s.listVoters()
-				majority := getHosts(slices.Concat(s.servers, []*machine{voters[0], voters[2]})...)
-				defer s.network.partition(getHosts(s.leaf, voters[1]), majority)()
-				time.Sleep(delay)
-				startTime := time.Now()
-				_, err := putThroughEtcd(s.t.Context(), s.connection, "app/7/route")
-				require.Equal(s.t, codes.Unavailable, status.Code(err), "%v", err)
-				require.Less(s.t, time.Since(startTime), time.Second)
-			})
-		})
-	}
-}
-
 func TestEachWriteThroughAGatewayAppliesOnceWhileResponsesAreLost(t *testing.T) {
 	runWithGateways(t, func(s *gatewayScript) {
 		const writerCount, putCount = 4, 60
