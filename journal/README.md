@@ -349,7 +349,7 @@ An entry describes the code of its time, and names any later entry that has repl
 - [Concurrent large puts take a leaf beyond its memory limit](bug-large-puts-on-leaf.md)
 - [A timed-out etcd call applies after its client's next call through another node](bug-late-etcd-calls.md)
 - [A leaf served revisions that `Compact` had removed](bug-leaf-ignores-compact.md)
-- [A leaf in a minority needed 4 s to refuse a write](bug-leaf-in-minority-answers-late.md)
+- [A leaf in a minority needs 4 s to refuse a write](bug-leaf-in-minority-answers-late.md)
 - [A leaf could not return a value that the voters had accepted](bug-leaf-refuses-largest-value.md)
 - [A leaf among the seeds ended a read that a voter could answer](bug-leaf-seed-ends-read.md)
 - [One client's local reads went backwards](bug-local-read-goes-backwards.md)
@@ -423,6 +423,7 @@ An entry describes the code of its time, and names any later entry that has repl
 - [A holder did not notice the deletion of its lock's key](bug-deleted-lock-key.md)
 - [`Unlock` and `Revoke` freed a lock before they closed `Done`](bug-done-after-release.md)
 - [The embargo's temporary refusal was final for a queued or a named write](bug-embargo-refusal-is-final.md)
+- [The lock embargo stopped consumer groups in silence](bug-embargo-stalls-consumer-groups.md)
 - [A claim that returned "no job" took one later, and its replay had no mark](bug-empty-claim-takes-job-later.md)
 - [An etcd client lost its leases through a healthy node](bug-etcd-renewals-refused.md)
 - [A failed `Complete` or `Retry` kept its job claimed for ever](bug-failed-completion-keeps-claim.md)
@@ -482,6 +483,7 @@ An entry describes the code of its time, and names any later entry that has repl
 - [`timeout` killed `peerlog lock`](bug-timeout-kills-lock.md)
 - [Reads of leases saw half of a transaction](bug-torn-lease-read.md)
 - [One conditional put with a long TTL made `recover` refuse every lock for 30 days](bug-ttl-put-lengthens-embargo.md)
+- [`Unlock` behind a backlog reported a held lock as lost](bug-unlock-behind-backlog-reports-loss.md)
 - [A lock waited behind an ordinary leased key in silence](bug-unnamed-lock-blocker.md)
 - [A waiting claim reported an empty queue that had a job, or failed at the start of an outage](bug-waiting-claim-misses-job.md)
 
@@ -611,11 +613,13 @@ An entry describes the code of its time, and names any later entry that has repl
 - [A follower that founded a successor deleted the only copy of the events](bug-founding-follower-runs-retention.md)
 - [The import from etcd refused a lease with over 10,000 keys](bug-import-large-lease.md)
 - [An imported value above 20 MiB broke every backup](bug-import-large-value.md)
+- [A killed `restore` left its copies behind](bug-killed-restore-keeps-its-space.md)
 - [`backup --local` from a follower needed a voter](bug-local-backup-needs-voter.md)
 - [`backup --local` on a full disk omitted a whole damaged segment](bug-local-backup-omits-segment.md)
 - [A backup by an older command lost the state that it did not know](bug-old-command-takes-backup.md)
 - [Three recoveries that ended with no working cluster](bug-recover-cannot-be-repeated.md)
 - [`recover --from` dropped events that a running node held](bug-recover-from-backup-drops-events.md)
+- [`recover --from` with a pipe retired the voters and then failed](bug-recover-from-pipe-retires-voters.md)
 - [`recover --from` retired voters that could not read the backup](bug-recover-sends-backup-to-old-voter.md)
 - [`recover` retired a cluster that lacked the space to continue](bug-recover-without-space.md)
 - [The first release restores a backup that its voters cannot read](bug-restore-by-first-release.md)

@@ -18,9 +18,9 @@ func createWorkDirectory(path string) (directory string, remove func(), err erro
 	if err != nil {
 		return "", nil, err
 	}
-	namePattern := regexp.MustCompile("^" + regexp.QuoteMeta(prefix) + `\d+` + regexp.QuoteMeta(disk.TemporarySuffix) + "$")
+	pattern := regexp.MustCompile("^" + regexp.QuoteMeta(prefix) + `\d+` + regexp.QuoteMeta(disk.TemporarySuffix) + "$")
 	for _, entry := range entries {
-		if !entry.IsDir() || !namePattern.MatchString(entry.Name()) {
+		if !entry.IsDir() || !pattern.MatchString(entry.Name()) {
 			continue
 		}
 		if removeAbandoned, err := lockWorkDirectory(filepath.Join(parent, entry.Name())); err == nil {
