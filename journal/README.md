@@ -179,6 +179,7 @@ An entry describes the code of its time, and names any later entry that has repl
 ### Consensus and recovery
 
 - [A restore kept an adopted lock on a small lease](bug-adoption-erases-joined-mark.md)
+- [A short contact after a succession stopped a truck's offline reads](bug-adoption-stops-offline-reads.md)
 - [A voter with a gap in its log crashed when it was demoted](bug-demoted-voter-crashes-in-backfill.md)
 - [One empty disk after a voter removal lost acknowledged writes](bug-empty-disk-after-removal.md)
 - [An empty node that reached only relays never adopted a succession](bug-empty-node-behind-relays.md)

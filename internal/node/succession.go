@@ -149,9 +149,12 @@ func (i *instance) checkReplica(node *recovery.Node) error {
 		index, term := i.log.Last()
 		return divergenceError{fmt.Errorf("its log ends at Raft index %d of term %d", index, term)}
 	}
-	// The marker would verify the replica, although no quorum of the successor has.
-	if err := i.marker.Clear(); err != nil {
-		return storageError{err}
+	// A voter's marker would verify the replica, although no quorum of the successor has. That of a follower or leaf
+	// only bounds what the node has shown of this replica.
+	if i.role == membership.RoleVoter || record.IsFounding || !hasData {
+		if err := i.marker.Clear(); err != nil {
+			return storageError{err}
+		}
 	}
 	record.UncheckedBases = nil
 	return i.saveSuccessions(record)
