@@ -542,6 +542,7 @@ An entry describes the code of its time, and names any later entry that has repl
 - [A node serves no status while it deletes a discarded replica](bug-no-status-during-deletion.md)
 - [A short storage outage deleted intact events](bug-outage-deletes-history.md)
 - [A past full disk blocked backups and the removal of a dead voter](bug-past-full-disk-blocks-removal.md)
+- [One past quota error lets the floor pass an archive](bug-past-quota-voids-archive-hold.md)
 - [Puts stay refused after a disk quota is raised](bug-raised-quota-blocks-puts.md)
 - [Raising the retention blocked the removal of a dead voter](bug-raised-retention-blocks-removal.md)
 - [An outage of reads deleted events, or stopped the cluster for good](bug-read-outage-deletes-history.md)

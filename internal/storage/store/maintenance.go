@@ -124,7 +124,7 @@ func (s *Store) Maintain(ctx context.Context) error {
 	if err := s.findDetachment(); err != nil {
 		return err
 	}
-	s.reviseQuota()
+	s.reviseQuota(s.floor.isVoter)
 	s.estimateKeyBytes()
 	s.raiseInterimRetention()
 	reserveBefore := s.getReserveSizes()
