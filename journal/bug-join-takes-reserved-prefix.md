@@ -10,4 +10,8 @@ One growing list for each name would have been rewritten by every update.
 
 **Cost.** One system key for each distinct prefix, which never expires. A prefix that a member lost under an earlier release is not known.
 
+**Why that remainder has no fix.** The state has no record of such a prefix. The log has the old member lists only within its retention, and no key names its reader.
+Refusing every prefix that already has keys would protect them, but an admin may write a truck's route before the truck joins, and the two states are the same.
+An admin who knows such a prefix can record it: add any member with that prefix, and remove it again.
+
 **Tests.** `TestJoinGetsNoPrefixOfPeerlog` and `TestJoinGetsNoPrefixThatAMemberHasHeld`.

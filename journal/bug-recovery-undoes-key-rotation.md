@@ -8,4 +8,4 @@ Area: operation
 **Fix.** A refused client, leaf or follower sends its [rotation proof](rotation-proofs.md), and the leader repeats the rotation. A client's first request waits for that.
 The former key stays valid until the device has connected. That entry has the costs, and why no fix exists for this remainder.
 
-**Tests.** `TestLeafRepeatsUndoneRotations`, `TestFirstRequestOfAClientRepeatsItsUndoneRotation` and `TestDeviceDoesNotReplaceAFormerKeyThatAnAdminHasGivenBack`.
+**Tests.** `TestLeafRepeatsUndoneRotations`, `TestFirstRequestOfAClientRepeatsItsUndoneRotation` and `TestRotatedKeyIsNeverAMemberAgain`.

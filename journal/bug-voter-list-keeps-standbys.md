@@ -13,4 +13,8 @@ Area: consensus
 The report suggested demoting standbys in pairs once the configured voters are an odd list. But five configured voters with two standbys are also what remains when an admin removes two of seven, and the runbook
 promises that those standbys stay. No rule on the list alone can tell the two apart.
 
+The first fix also recorded the size in the middle of an exchange that demotes first, so such a list of seven shrank to five. An independent model tester found that, and `TestExchangeKeepsTheSeatsOfRemovedVoters` shows it.
+
+**Open.** If two new voters are both added before two demoted ones are removed, both standbys keep their seats, because the additions look like growth. Remove each demoted voter before you add the next.
+
 **Cost.** One system key while the list has a surplus, and one idle connection from each candidate to each voter. A surplus that a leader of version 3 has made is still seen only in an even list.

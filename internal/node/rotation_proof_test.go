@@ -50,13 +50,20 @@ func TestFirstRequestOfAClientRepeatsItsUndoneRotation(t *testing.T) {
 	})
 }
 
-func TestDeviceDoesNotReplaceAFormerKeyThatAnAdminHasGivenBack(t *testing.T) {
+func TestRotatedKeyIsNeverAMemberAgain(t *testing.T) {
 	runEnrolmentTest(t, func(t *testing.T, e *enrolmentTest) {
 		e.join(e.createToken(e.admin, newTruckPolicy(1)), "7")
 		original, config := *e.listMembers().FindByName("7-app"), e.loadClientConfig("7-app")
 		_, err := e.rotateKey(NewClientKeyRotator(config), false)
 		require.NoError(t, err)
-		e.changeMembers(client.MemberChange{Update: []client.Member{original}})
+		_, err = e.admin.ChangeMembers(t.Context(), client.MemberChange{Update: []client.Member{original}})
+		require.ErrorContains(t, err, "give \"7-app\" a new key")
+		e.changeMembers(client.MemberChange{Remove: []string{"7-app"}})
+		_, err = e.admin.ChangeMembers(t.Context(), client.MemberChange{Add: []client.Member{original}})
+		require.ErrorContains(t, err, "give \"7-app\" a new key")
+
+		original.Key = identity.Key{7}
+		e.changeMembers(client.MemberChange{Add: []client.Member{original}})
 		_, err = e.openClient("7-app", "").Put(t.Context(), "truck/7/done/1", nil)
 		require.ErrorIs(t, err, client.ErrPermissionDenied)
 		require.Equal(t, original.Key, e.listMembers().FindByName("7-app").Key)

@@ -30,6 +30,9 @@ func (l *List) ExceedsTargetSize(targetSize int) bool {
 func ComputeTargetSize(previous, next *List, targetSize int) int {
 	if !previous.ExceedsTargetSize(targetSize) {
 		targetSize = previous.CountVoters()
+		if targetSize%2 == 0 && targetSize > previous.countConfiguredVoters() {
+			targetSize++ // an exchange has demoted first, and a promotion completes it
+		}
 	}
 	if !next.ExceedsTargetSize(targetSize) {
 		return 0

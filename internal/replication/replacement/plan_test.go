@@ -191,6 +191,13 @@ func TestStandbysLeaveForNewVotersThatArePromotedBetweenTwoPlans(t *testing.T) {
 	require.Zero(t, list.targetSize)
 }
 
+func TestExchangeKeepsTheSeatsOfRemovedVoters(t *testing.T) {
+	list, _ := settle(t, newList(t, "AAABBCC", "BBC"), "B1 B2", "")
+	list = list.change(t)(list.Edit([]string{"B1", "B2"}, nil, nil))
+	_, steps := settle(t, list, "C1", "")
+	require.Equal(t, "?c1 -C1 +c1", steps)
+}
+
 func TestSurplusWithoutATargetSizeLeavesAnEvenList(t *testing.T) {
 	list, _ := applyPlan(t, newList(t, "AABBC", "C"), 2, func(list listState) *Survey { return newSurvey(list, "A1", "") })
 	list, steps := settle(t, listState{List: list.List}, "A1", "")

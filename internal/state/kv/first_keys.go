@@ -27,16 +27,6 @@ type firstKeys struct {
 
 func makeFirstKeyKey(current identity.Key) []byte { return append([]byte{tagFirstKey}, current[:]...) }
 
-func makeReplacedKeyKey(former identity.Key) []byte {
-	return append([]byte{tagReplacedKey}, former[:]...)
-}
-
-// WasKeyReplaced reports whether the history of state has replaced key by another, even if a member has it again.
-func WasKeyReplaced(state State, key identity.Key) (bool, error) {
-	number, err := readSystemNumber(state, makeReplacedKeyKey(key)...)
-	return number != 0, err
-}
-
 func readFirstKeys(source view, members *membership.List) (*firstKeys, error) {
 	keys := &firstKeys{
 		members:      members,
@@ -127,7 +117,6 @@ func (q *quotaLedger) recordFirstKeys(previous, next *membership.List, rotations
 		firstByFormer[former], keys.changedVersion = keys.getFirstKey(former), next.Version()
 		keys.removeRecord(former)
 		q.deleteSystem(makeFirstKeyKey(former))
-		q.putSystemNumber(1, makeReplacedKeyKey(former)...)
 	}
 	for _, former := range formerKeys {
 		first := firstByFormer[former]

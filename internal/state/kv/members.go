@@ -57,8 +57,15 @@ func (e *Evaluator) changeMembers(change *protocol.MemberChange) (*membership.Li
 	if err != nil {
 		return nil, protocol.Errorf(protocol.CodeMembershipRefused, "%v", err)
 	}
+	if err := e.checkNoKeyReturns(change); err != nil {
+		return nil, err
+	}
+	rotatedKeys := e.listRotatedKeys(change)
 	if err := e.logMembers(next); err != nil {
 		return nil, err
+	}
+	for _, former := range rotatedKeys {
+		e.putSystemNumber(1, makeReplacedKeyKey(former)...)
 	}
 	return next, nil
 }
