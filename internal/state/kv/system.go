@@ -48,7 +48,7 @@ import (
 //	'e'                        next lease ID | count | key of a removed member...
 //	'E'                        next lease ID | count | (former key | current key of a member)...
 //	'O' member key             the first key of that member, which remains the scope and owner of its request IDs
-//	'K' former key             1: a rotation or an update has replaced that key of a member
+//	'K' former key             1: a device has rotated that key
 //	'D' leaf key               the version of the member list in which an admin removed that leaf
 //	'i' token key              the record of an enrolment token, as package enrolment encodes it
 //	'X' member name            the read and write prefixes of a member that was removed
