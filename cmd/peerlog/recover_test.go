@@ -7,7 +7,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"net"
 	"os"
 	"path/filepath"
 	"slices"
@@ -208,11 +207,12 @@ func (c commandLine) growSoleVoter() {
 	t := c.t
 	directory := t.TempDir()
 	var content string
-	for _, name := range []string{"added-1", "added-2"} {
-		listener, err := net.Listen("tcp", "127.0.0.1:0")
-		require.NoError(t, err)
-		content += fmt.Sprintf("[[members]]\nname = %q\nrole = 'voter'\naddresses = [%q]\n", name, listener.Addr())
-		require.NoError(t, listener.Close())
+	// An outgoing connection could take an ephemeral port before the voter listens on it.
+	addresses, release, err := devcluster.ReserveAddresses(2)
+	require.NoError(t, err)
+	t.Cleanup(release)
+	for index, name := range []string{"added-1", "added-2"} {
+		content += fmt.Sprintf("[[members]]\nname = %q\nrole = 'voter'\naddresses = [%q]\n", name, addresses[index])
 	}
 	path := filepath.Join(directory, "voters.toml")
 	require.NoError(t, os.WriteFile(path, []byte(content), 0o600))
