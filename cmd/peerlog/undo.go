@@ -294,6 +294,10 @@ func newUnknownClaimError(step *undo.Step) error {
 		return fmt.Errorf("the schedule at log index %d may have replaced a claimed job, because the earlier log has a "+
 			"claim of its key or is incomplete; use del on key %q, and put the claimed job again if there was one; %s",
 			step.ClaimIndex, step.Key, advice)
+	case undo.ClaimIsOtherDelay:
+		return fmt.Errorf("a put of key %q would cancel the job that log index %d has scheduled; "+
+			"schedule that job again afterwards, and first delete its key under %s; %s",
+			step.Key, step.ClaimIndex, protocol.DelayedJobPrefix, advice)
 	case undo.ClaimOrDelayUnreadable:
 		return fmt.Errorf("the job %q has entered its queue at log index %d from a claim or a schedule that you or your "+
 			"node cannot read; run undo as a member that may read every key; %s", step.Key, step.ClaimIndex, advice)

@@ -127,7 +127,7 @@ func TestUndoLosesNoJobThatWasScheduledDuringAClaim(t *testing.T) {
 	scheduleJob(t, opened, claim.JobKey)
 	require.NoError(t, claim.GetLease().Revoke(t.Context()))
 	deletion := commitOperations(t, opened, client.OpDelete(claim.JobKey))
-	c.requireFailure(exitNotApplied, "a later write has changed", append(undo, deletion)...)
+	c.requireFailure(exitNotApplied, "would cancel the job", append(undo, deletion)...)
 	endDelay(t, opened, claim.JobKey)
 	c.requireFailure(exitNotApplied, "a later write has changed", append(undo, deletion)...)
 }

@@ -32,6 +32,8 @@ const (
 	ClaimMayPrecedeSchedule
 	// ClaimOrDelayUnreadable means that the cluster has put the job from a key that the caller cannot read.
 	ClaimOrDelayUnreadable
+	// ClaimIsOtherDelay means that a put of the key would cancel a delayed job that is outside the selection.
+	ClaimIsOtherDelay
 )
 
 // claimResolver completes the steps of the keys that did not exist before the selection.

@@ -157,7 +157,7 @@ func (p *Plan) markOtherDelays(ctx context.Context, c *client.Client) error {
 				return selected.endIndex == 0 && selected.isSchedule()
 			})
 			if step := p.steps[jobKey]; step != nil && !isCreated(step) && holder.Lease != 0 && !isSelected {
-				step.IsChangedLater = true // by the end of that delay
+				step.setClaimProblem(ClaimIsOtherDelay, holder.CreateIndex)
 			}
 		}
 	}
