@@ -8,6 +8,8 @@ Area: feed
 **Fix.** A leaf creates the file `replica/unsynced` before the first such entry. It syncs and deletes the file when it stops, and so does a process with the setting once it is verified.
 A start after a reboot does not trust a replica with that file. Its error names the file, for an operator who prefers the lower index to a truck without data.
 
+A diverged replica loses the file when it is set aside. At first it kept it, and an independent model tester found that the manual's steps for reading it then failed; `TestDivergedReplicaOfALeafIsReadOffline` covers that.
+
 **Option that lost.** A sync before each read that reports an unsynced index would keep the leaf readable. It would put a flash write into the local reads of every leaf with the default setting.
 
 **Cost.** One file creation in each process of a leaf, and two syncs at its stop. A leaf that gets the setting only after a power loss needs one contact.

@@ -19,7 +19,7 @@ Both still served foreign entries. Now no node keeps an unidentified log that it
 
 - A follower or leaf makes the same comparison, with its upstream and then the voters. A log that no voter can compare ends before their logs begin, so the far reach only protected expired entries with a gap after them.
 - A leaf then drops the log, since no node copies from it. A follower drops it once one complete voter denies the entry.
-- Otherwise the node waits, and its status says why. That takes a silent voter and no settled floor. The operator can declare the log to be the node's own by deleting the file `unidentified-log`.
+- Otherwise the node waits, and its status says why. At first only its log did, as an independent model tester found. That takes a silent voter and no settled floor. The operator can declare the log to be the node's own by deleting the file `unidentified-log`.
 - A follower or leaf whose whole replica is foreign needed no repair, so its install kept that log. It now repairs itself if files that name no owner have a member list without its key.
 
 **Further cost.** A repair in that rare state waits for the silent voter, or for its removal. A damaged follower or leaf of an earlier release loses a log of its own that has only expired entries.

@@ -20,6 +20,9 @@ func TestDivergedReplicaOfALeafIsReadOffline(t *testing.T) {
 	c.run(0, "put", "truck/1/route", "Turin")
 	c.run(0, "wait", leaf.Name)
 	require.NoError(t, leaf.Stop())
+	// A leaf that has lost its power leaves this file.
+	require.NoError(t, os.WriteFile(filepath.Join(leaf.DataDirectory, "replica", "unsynced"), nil, 0o600))
+	require.NoError(t, os.Remove(leaf.MarkerPath))
 	c.killNodes("voter-1", "voter-2")
 	c.startNodes(survivor.Name)
 	c.waitForStorage(survivor.Name)

@@ -27,6 +27,10 @@ func (p *process) setAsideReplica(cause error) error {
 	}
 	p.logger.Warn("keeping a replica that may hold writes which the successor cluster lacks, and starting an empty one",
 		"path", d.join(name), "reason", cause)
+	// An operator reads a leaf's diverged replica with trust_disk_offline, at whichever log index it has.
+	if err := d.fs.RemoveAll(d.getUnsyncedFlag().Path); err != nil {
+		return err
+	}
 	if err := d.moveReplica(name); err != nil {
 		return err
 	}

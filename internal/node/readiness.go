@@ -68,6 +68,9 @@ func (i *instance) checkReady() error {
 	if duration := i.disk.GetBusyDuration(); duration > hungDiskThreshold {
 		return fmt.Errorf("the disk has not completed a write or sync for %s", duration.Round(time.Second))
 	}
+	if problem := i.formerLogProblem.Load(); problem != nil {
+		return *problem
+	}
 	if i.store.IsInstalling() {
 		return errors.New("the node is installing a snapshot")
 	}

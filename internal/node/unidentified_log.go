@@ -30,6 +30,7 @@ func (d *DataDirectory) recordUnidentifiedLog() error {
 func (i *instance) checkFormerLog(ctx context.Context, former feed.FormerLog) error {
 	name := i.directory.fs.PathJoin(replicaName, unidentifiedLogName)
 	if !i.directory.exists(name) {
+		i.formerLogProblem.Store(nil)
 		return nil
 	}
 	var isUnconfirmed bool
@@ -45,8 +46,10 @@ func (i *instance) checkFormerLog(ctx context.Context, former feed.FormerLog) er
 		err = i.store.DropFormerLog()
 	}
 	if err != nil {
+		i.formerLogProblem.Store(&err)
 		return err
 	}
+	i.formerLogProblem.Store(nil)
 	return i.directory.fs.Remove(i.directory.join(name))
 }
 

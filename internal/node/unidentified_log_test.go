@@ -143,7 +143,7 @@ func TestVoterServesNoUncomparedLogWhileAnotherVoterIsSilent(t *testing.T) {
 		c.start(damaged)
 		c.waitForStatus([]*testVoter{damaged}, func(status Status) bool {
 			require.False(t, status.IsReady)
-			return status.Feed != nil && strings.Contains(status.Feed.Error, "names no owner")
+			return strings.Contains(status.Problem, "names no owner")
 		})
 		path, _, _ := damaged.findInLog(t, "uncompared")
 		require.NotEmpty(t, path)
