@@ -38,11 +38,11 @@ func TestLeaseOfATTLPutIsNoPartOfItsRequest(t *testing.T) {
 	require.NotEqual(t, first.Lease.ID, second.Lease.ID)
 }
 
-func TestEmbargoDelaysNoLongTTLPutAndNoConsumerGroup(t *testing.T) {
+func TestEmbargoDelaysEveryConditionalTTLPutAndNoConsumerGroup(t *testing.T) {
 	f := newFixture(t)
 	f.restore(newSuccession(time.Minute), f.replica.Members())
 	f.requireEmbargo(makeTTLPut("gate", 1, 5*time.Minute))
-	require.True(t, f.mustEvaluate(makeTTLPut("marker", 2, 24*time.Hour)).Txn.Succeeded)
+	f.requireEmbargo(makeTTLPut("marker", 2, 24*time.Hour))
 	ownerKey := consumergroup.MakePrefix("billing", consumergroup.KindOwner) + "/0"
 	require.True(t, f.mustEvaluate(makeLockAttempt(ownerKey, f.grantWithTTL(10*time.Second))).Txn.Succeeded)
 }

@@ -59,7 +59,7 @@ func (t *txnExecution) run(txn *protocol.Txn) (*protocol.Response, error) {
 	result := response.Txn
 	err := t.selectBranches(txn, result)
 	var lockLeases []int64
-	if err == nil && t.evaluator != nil && !t.isLongTTLPut {
+	if err == nil && t.evaluator != nil {
 		lockLeases = listLockLeases(nil, txn, nil)
 		err = t.evaluator.leases.checkLocksPermitted(lockLeases...)
 	}
@@ -76,7 +76,7 @@ func (t *txnExecution) run(txn *protocol.Txn) (*protocol.Response, error) {
 		t.recordBoundCompares(txn, result)
 		err = t.evaluator.recordAdoption(txn)
 	}
-	if err == nil && t.logIndex != t.baseIndex {
+	if err == nil && t.logIndex != t.baseIndex && !t.isLongTTLPut {
 		err = t.evaluator.leases.recordLockTTLs(lockLeases...)
 	}
 	if err == nil && t.evaluator != nil {
