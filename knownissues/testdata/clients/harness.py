@@ -267,9 +267,6 @@ class Cluster:
                 with open(self.get_client_config(client_name), "a") as config_file:
                     print(f'\n[nodes.{name}]\nkey = "{key}"\nrole = "leaf"', file=config_file)
 
-    def get_peer_port(self, name: str) -> int:
-        return int(self.members[name]["addresses"][0].rpartition(":")[2])
-
     def get_client_config(self, client: str = "admin") -> str:
         return os.path.abspath(f"cluster/{client}/client.toml")
 

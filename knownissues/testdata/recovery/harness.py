@@ -193,9 +193,6 @@ class Cluster:
         except (OSError, ValueError):
             return {}
 
-    def read_log_tail(self, name: str, line_count: int = 1) -> str:
-        return "\n".join(Path(f"{self.directory}-{name}.log").read_text().strip().split("\n")[-line_count:])
-
     def call_http(self, name: str, path: str, fields: dict[str, Any]) -> tuple[int, dict[str, Any]]:
         """Returns the status and the body of a POST to the node's etcd listener, or status 0 without a response."""
         connection = http.client.HTTPConnection("127.0.0.1", self.etcd_ports[name], timeout=15)
@@ -207,11 +204,6 @@ class Cluster:
             return 0, {"error": str(error)}
         finally:
             connection.close()
-
-    def get_roles(self) -> dict[str, Any]:
-        """Returns the role of each member by name, or {} if no leader answers."""
-        result = self.run_cli("member", "list")
-        return {fields[0]: fields[1] for line in result.stdout.splitlines()[1:] if len(fields := line.split()) > 1}
 
     def run_recovery(self, *arguments: str, **options: Any) -> dict[str, Any]:
         """Runs `recover --yes` once its proposal passes. Returns the proposal."""

@@ -25,7 +25,7 @@ def check_write() -> tuple[bool, str]:
     cluster.require_cli("wait")
     cluster.processes["voter-2"].send_signal(signal.SIGSTOP)
     shutil.copytree(cluster.get_data_path("voter-2"), "image", ignore=shutil.ignore_patterns("RESERVE"))
-    shutil.copy("voter-2.marker", "image.marker")
+    shutil.copy2("voter-2.marker", "image.marker")
     cluster.processes["voter-2"].send_signal(signal.SIGCONT)
     cluster.kill_nodes("voter-3")
     cluster.require_cli("put", "route/7", "Nice")
@@ -33,7 +33,7 @@ def check_write() -> tuple[bool, str]:
     shutil.rmtree(cluster.get_data_path("voter-2"))
     shutil.move("image", cluster.get_data_path("voter-2"))
     if not IS_CONTROL:
-        shutil.copy("image.marker", "voter-2.marker")
+        shutil.copy2("image.marker", "voter-2.marker")
     for name in "voter-2", "voter-3":
         cluster.start_node(name, "--marker-file", f"{name}.marker")
     early = cluster.run_cli("get", "route/7")

@@ -8,14 +8,19 @@ from __future__ import annotations
 
 from collections.abc import Callable
 from typing import Any
+import base64
+import contextlib
+import http.client
 import json
 import os
+import select
 import shutil
 import signal
 import socket
 import subprocess
 import sys
 import tempfile
+import threading
 import time
 import traceback
 import urllib.request
@@ -26,7 +31,6 @@ IS_CONTROL = "--control" in sys.argv
 SETUP_TIMEOUT_SECONDS = 40
 clusters = []
 executables = {}
-mounted_paths = set()
 
 
 class HarnessError(Exception):
@@ -160,9 +164,6 @@ class Cluster:
             raise HarnessError(f"peerlog {' '.join(map(str, arguments))[:100]} gave {describe_result(result)}")
         return result.stdout.strip()
 
-    def require_json(self, *arguments: str, **options: Any) -> dict[str, Any]:
-        return json.loads(self.require_cli(*arguments, "--json", **options))
-
     def get_status(self, name: str) -> dict[str, Any]:
         """Returns the node's /status, or {} if it gives none within 2 s."""
         try:
@@ -170,9 +171,6 @@ class Cluster:
                 return json.load(response)
         except (OSError, ValueError):
             return {}
-
-    def get_leader_name(self) -> str:
-        return next((name for name in self.processes if self.get_status(name).get("is_leader")), "")
 
     def close(self) -> None:
         for process in [*self.background_processes, *self.processes.values()]:
@@ -209,11 +207,20 @@ def run_case(check: Callable[..., Any]) -> None:
     finally:
         for cluster in clusters:
             cluster.close()
-        for path in mounted_paths:
-            subprocess.run(["umount", path])
         if os.environ.get("KEEP_DIRECTORY"):
             print("kept", work_directory)
         else:
             shutil.rmtree(work_directory, ignore_errors=True)
     print(summary, flush=True)
     sys.exit(exit_code)
+
+
+def make_standby(name: str, **fields: Any) -> dict[str, Any]:
+    return make_node(name, "follower", feed_server=True, standby_voter=True, **fields)
+
+
+def list_voting_names(cluster: Cluster) -> list[str]:
+    """Returns the names of the voters without the learners, or [] if no leader answers."""
+    result = cluster.run_cli("member", "list", "--json")
+    members = json.loads(result.stdout)["members"] if result.returncode == 0 else []
+    return sorted(member["name"] for member in members if member["role"] == "voter" and not member.get("learner"))
