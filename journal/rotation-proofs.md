@@ -19,6 +19,7 @@ Only a follower is accepted in this way, so no two processes act as one voter. `
 **A refused device repeats its rotation.** Its request has the proof in place of the former key's signature. The first design stopped there, and had a hole: if an admin gives a member its former key again,
 the revoked device would take the member back. So the cluster records each key that it has replaced, and repeats only a rotation that its own history lacks.
 An independent model tester found two ways around that: a dialer accepted the revoked follower under the key that was given back, and a backup's state lacks the record although the newest member list is used.
+That fix moved the record out of the path of a restore, which the same tester then showed. A restore and a succession now record each key that their member list has replaced; see `TestKeyThatWasReplacedAfterTheRestoredStateIsNeverAMemberAgain`.
 So a member change now refuses a key that a device has rotated. The admin gives the member a new key instead.
 
 **Cost.** A rotated follower's certificate grows by 96 bytes for each rotation, up to eight. Each rotation leaves one system key of 33 bytes, which never expires.

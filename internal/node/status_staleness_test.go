@@ -73,7 +73,7 @@ func TestStatusDoesNotPairAnOldIndexWithANewStaleness(t *testing.T) {
 			}
 		}
 		hooked := &instance{
-			process: follower, log: running.log, store: running.store, filler: running.filler,
+			process: follower, log: running.log, store: running.store, filler: running.filler, transport: running.transport,
 			subscriber: running.subscriber, replica: hookedReplica{replica: running.replica, beforeCheck: catchUp},
 		}
 		status := hooked.getReplicaStatus()

@@ -150,6 +150,17 @@ func TestFirstKeyOfAMemberCannotJoinAsAnother(t *testing.T) {
 	require.Nil(t, f.replica.Members().FindByName("other"))
 }
 
+func TestKeyThatWasReplacedAfterTheRestoredStateIsNeverAMemberAgain(t *testing.T) {
+	for _, listChanges := range []restoreFunction{ListRestoreChanges, newSuccession(0)} {
+		f := newFixture(t)
+		members, err := applyMemberChange(f.replica.Members(), f.makeRotation("truck", secondKey).MemberChange)
+		require.NoError(t, err)
+		f.restore(listChanges, members)
+		_, err = f.evaluateAs(adminKey, f.makeRotation("truck", truckKey))
+		require.ErrorContains(t, err, "was replaced")
+	}
+}
+
 func TestRestoreWithARegeneratedKeyKeepsItsLeasedKeysAndRequestIDs(t *testing.T) {
 	f := newFixture(t)
 	id := f.grantWithKeys(truckKey, "truck/1/route")

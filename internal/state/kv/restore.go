@@ -78,6 +78,9 @@ func (e *Evaluator) finishRestore(members *membership.List, logIndex uint64) ([]
 	if err := e.quotas.recordFirstKeys(previous, members, rotations); err != nil {
 		return nil, err
 	}
+	for _, former := range rotations.listFormerKeys() { // the state lacks the record of a rotation that members has
+		e.putSystemNumber(1, makeReplacedKeyKey(former)...)
+	}
 	if err := e.leases.scheduleLeaseSweep(previous, members, rotations); err != nil {
 		return nil, err
 	}
