@@ -19,12 +19,15 @@ The disks had 200 or 400 MB. Three bursts of the earlier bug still ended with ev
 **Overwrites.** Another independent model tester offered 300 or 1,000 MB/s of overwrites of 1.4 MB to three disks of 120 MB with 70 MB of live data. A voter stayed offline in 5 of 41 runs,
 and in 5 of 7 with no dropping. Sometimes that was the leader, whose own log ran out of space. Writes resumed in every run. At 20 MB/s, or with values of 100 KB, no run failed.
 
-**Second fix.** A burst can still make a voter need a snapshot, but it no longer stays offline for that. After 15 s without space, a voter or standby begins a repair, which deletes its state and then its oldest log as far as the snapshot needs.
+**Second fix.** After 15 s without space for a snapshot, a standby begins a repair, which deletes its state and then its oldest log as far as the snapshot needs.
 It does so only if a majority of the voters, without itself, holds every entry above a settled floor and has passed its last one, as the removal of a voter requires. The snapshot must also fit beside its log above the floor, so that a disk below the retention does not lose that log again and again.
-The node counts as an empty disk until the copy ends. Voters of an earlier release do not answer the query for the size, so it waits as before.
+Voters of an earlier release do not answer the query for the size, so it waits as before.
+
+**Undone for voters.** Voters did the same at first, and each counted as an empty disk until its copy ended. An independent model tester let the three outdated voters of one site discard their state together, and rebooted a fourth.
+With all seven running, the cluster then needed a succession. That is worse than a voter that waits for space. Requiring a majority plus one of complete voters might be safe from five voters on, and is untested.
 
 **Lead.** A forwarder that lacks space also drops the appends of the voter behind it. That gave one run a p99 of 408 ms instead of 85.
 
 **Why the dropping stays.** Without it, a burst of puts kept a voter offline in 6 of 9 runs.
 
-**Tests.** `TestFullDiskDelaysOnlyALargeAmountOfUnwrittenAppends`, `TestVoterReplacesItsStateByASnapshotThatDoesNotFitBesideIt` and `TestStandbyReplacesItsStateOnlyByASnapshotThatFits`.
+**Tests.** `TestFullDiskDelaysOnlyALargeAmountOfUnwrittenAppends`, `TestVoterKeepsItsStateIfASnapshotDoesNotFitBesideIt` and `TestStandbyReplacesItsStateOnlyByASnapshotThatFits`.

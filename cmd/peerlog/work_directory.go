@@ -13,7 +13,8 @@ import (
 // createWorkDirectory creates and locks a directory beside path. It first deletes those that killed commands have left
 // for the same path, because they hold copies of the data and the space that this command needs.
 func createWorkDirectory(path string) (directory string, remove func(), err error) {
-	parent, prefix := filepath.Dir(path), filepath.Base(path)+"."
+	// The name must be one that no operator would choose.
+	parent, prefix := filepath.Dir(path), filepath.Base(path)+".peerlog-work-"
 	entries, err := os.ReadDir(parent)
 	if err != nil {
 		return "", nil, err

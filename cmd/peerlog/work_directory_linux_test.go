@@ -17,7 +17,8 @@ func TestRestoreDeletesOnlyTheAbandonedWorkDirectoryOfItsDestination(t *testing.
 	inUse, remove, err := createWorkDirectory(destination)
 	require.NoError(t, err)
 	defer remove()
-	abandoned, kept := destination+".123.tmp", []string{inUse, destination + ".notes.tmp", destination + "-2.123.tmp"}
+	abandoned := destination + ".peerlog-work-123.tmp"
+	kept := []string{inUse, destination + ".20270110.tmp", destination + "-2.peerlog-work-123.tmp"}
 	for _, path := range append(kept, abandoned) {
 		require.NoError(t, os.MkdirAll(filepath.Join(path, "log"), 0o700))
 	}

@@ -22,7 +22,7 @@ var errSnapshotFitsInPlace = fmt.Errorf(
 	"a snapshot fits only in place of this node's outdated state, and a majority of the voters has all of its data: %w",
 	syscall.ENOSPC)
 
-// snapshotSpaceMonitor ends the wait of a voter or standby that has no room for a snapshot beside its own state.
+// snapshotSpaceMonitor ends the wait of a standby that has no room for a snapshot beside its own state.
 // No delete reaches such a node, so only a repair can free it. See journal/bug-dropped-appends-need-snapshot.md.
 type snapshotSpaceMonitor struct {
 	*repairSpaceMonitor
@@ -36,6 +36,10 @@ type snapshotSpaceMonitor struct {
 func (m *snapshotSpaceMonitor) checkSnapshotSpace(ctx context.Context) error {
 	appliedIndex := m.store.Position().RaftIndex
 	if !m.obeysFloor || appliedIndex == 0 || m.getFeedStatus().State != feed.StateDiskFull {
+		return nil
+	}
+	// A voter would count as an empty disk during the copy, and one more fault could then cost the quorum for good.
+	if self := m.transport.Members().FindByKey(m.transport.Self()); self == nil || self.Role == membership.RoleVoter {
 		return nil
 	}
 	if appliedIndex != m.stalledIndex {

@@ -35,24 +35,18 @@ func countReplacements(v *testVoter) int {
 	return strings.Count(v.readLog(), "replacing the outdated data")
 }
 
-func TestVoterReplacesItsStateByASnapshotThatDoesNotFitBesideIt(t *testing.T) {
+func TestVoterKeepsItsStateIfASnapshotDoesNotFitBesideIt(t *testing.T) {
 	diskSizes := [3]int64{8 * tightDiskBytes, 8 * tightDiskBytes, tightDiskBytes}
 	runOnDisks(t, diskSizes, func(t *testing.T, c *testCluster, _ limitedDisks) {
-		absent, outdated := c.voters[1], c.voters[2]
+		outdated := c.voters[2]
 		c.outdateNode(outdated)
 
 		c.start(outdated)
 		c.waitForStatus([]*testVoter{outdated}, func(status Status) bool {
 			return status.Feed != nil && status.Feed.State == feed.StateDiskFull
 		})
-		require.NoError(t, absent.stop())
 		time.Sleep(40 * time.Second)
-		require.Zero(t, countReplacements(outdated), "only a minority has shown that it holds the data")
-
-		c.start(absent)
-		c.waitForCatchUp(outdated)
-		require.Equal(t, 1, countReplacements(outdated))
-		require.Equal(t, c.readModIndexes(c.voters[0]), c.readModIndexes(outdated))
+		require.Zero(t, countReplacements(outdated))
 	})
 }
 
